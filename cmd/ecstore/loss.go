@@ -17,7 +17,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -79,7 +78,7 @@ func (s verifyingStore) VerifyRefusal(key string) bool {
 	var run coordinator.Run
 	var read verifyingRead
 	read.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
-		protocol.ReadOptions{Sink: &read, Conditional: true, UsesFormat2: s.cluster.GetMap().ClusterVersion >= format.Version2})
+		protocol.ReadOptions{Sink: &read, Conditional: true})
 	return read.confirmsRefusal(run.Execute(&read))
 }
 

@@ -17,7 +17,7 @@ var ErrKeyAbsent = fmt.Errorf("the condition requires an existing key: %w", ErrN
 var ErrUndecided error = protocol.ErrUndecided
 
 // Condition makes a change depend on the state that it replaces. The check and the change are one atomic
-// step. Below cluster version 2, a conditional change fails with format.ErrUpgradePending.
+// step.
 type Condition struct {
 	// Matches reports whether the change may replace current. The key must then exist: otherwise the change fails
 	// with ErrKeyAbsent. If Matches is nil, the key must be absent. It may be called several times, must not block,

@@ -152,7 +152,7 @@ func (s Source) Matches(info Info) bool { return info.Size == s.Size && info.Che
 type ComposeRequest struct {
 	Key    string
 	Client Client
-	// RecordKey, if not empty, names an object that was written once. The requests with one RecordKey
+	// RecordKey names an object that was written once. The requests with one RecordKey
 	// together write at most one version, and none if a CancelCompose succeeds. They fail with
 	// ErrNotFound after that, or after the deletion of the record.
 	RecordKey  string

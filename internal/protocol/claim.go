@@ -35,7 +35,8 @@ func (t *claimTarget) getVersion() Version {
 type uploadClaim struct {
 	claimTarget
 	// attempts has an odd nonce for each of them. An even one stands for several, and only a resolution removes it.
-	attempts  []uint64
+	attempts []uint64
+	// isFormat2 says that the claim was decoded from format 2. Its next change stores it in the current format.
 	isFormat2 bool
 	// isPublished says that an attempt has taken effect. Such a claim never changes, and its encoding lists no attempts.
 	isPublished bool
@@ -61,7 +62,7 @@ func decodeClaim(outcome string) *uploadClaim {
 		return &uploadClaim{claimTarget: claimTarget{Version: old.Version, Timestamp: old.Timestamp, WallNanos: old.WallNanos}, attempts: []uint64{unlistedAttempts}, isFormat2: true}
 	}
 	if old, isValid := decodeOutcome[baseClaim](outcome); isValid {
-		return &uploadClaim{claimTarget: claimTarget{Version: old.Version, IsConditional: true, Base: old.Base}, attempts: []uint64{old.Owner}, isFormat2: true}
+		return &uploadClaim{claimTarget: claimTarget{Version: old.Version, IsConditional: true, Base: old.Base}, attempts: []uint64{unlistedAttempts}, isFormat2: true}
 	}
 	claim, encoded := new(uploadClaim), []byte(outcome)
 	length, err := binary.Decode(encoded, binary.BigEndian, &claim.claimTarget)
@@ -92,21 +93,8 @@ func (c *uploadClaim) encode() string {
 		return encodeOutcome(c.claimTarget)
 	case len(c.attempts) == 0:
 		return ""
-	case !c.isFormat2:
-		return encodeOutcome(c.claimTarget) + encodeOutcome(c.attempts)
-	case !c.IsConditional:
-		return encodeOutcome(positionClaim{c.Version, c.Timestamp, c.WallNanos})
-	case len(c.attempts) == 1:
-		return encodeOutcome(baseClaim{c.Version, c.attempts[0], c.Base})
 	}
-	return encodeOutcome(baseClaim{c.Version, unlistedAttempts, c.Base})
-}
-
-// upgradeFormat converts the claim to format 3, in which every further attempt changes its encoding.
-func (c *uploadClaim) upgradeFormat() {
-	if c.isFormat2 {
-		c.isFormat2, c.attempts = false, []uint64{unlistedAttempts}
-	}
+	return encodeOutcome(c.claimTarget) + encodeOutcome(c.attempts)
 }
 
 func (c *uploadClaim) addAttempt(nonce uint64) {

@@ -8,23 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestClaimsOfFormat2KeepTheirEncoding(t *testing.T) {
+func TestClaimsOfFormat2AreConverted(t *testing.T) {
 	id, number := strings.Repeat("v", 16), func(value string) string { return strings.Repeat("\x00", 7) + value }
 	version := VersionID([]byte(id))
 	for encoded, expected := range map[string]uploadClaim{
 		id + number("\x01") + number("\x02"): {claimTarget{Version: version, Timestamp: 1, WallNanos: 2}, []uint64{unlistedAttempts}, true, false},
 		id + number("\x03") + id + "\x01" + number("\x04"): {
-			claimTarget{Version: version, IsConditional: true, Base: claimedBase{version, true, 4}}, []uint64{3}, true, false,
+			claimTarget{Version: version, IsConditional: true, Base: claimedBase{version, true, 4}}, []uint64{unlistedAttempts}, true, false,
 		},
 	} {
 		claim := decodeClaim(encoded)
 		require.Equal(t, &expected, claim)
-		require.Equal(t, encoded, claim.encode())
-		claim.addAttempt(5)
-		require.Len(t, claim.encode(), len(encoded))
-		claim.upgradeFormat()
-		require.Equal(t, claim, decodeClaim(claim.encode()))
-		require.Equal(t, []uint64{unlistedAttempts}, claim.attempts)
+		expected.isFormat2 = false
+		require.Equal(t, &expected, decodeClaim(claim.encode()))
 	}
 	require.Nil(t, decodeClaim(""))
 	require.Nil(t, decodeClaim(abortOutcome))

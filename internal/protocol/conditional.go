@@ -183,9 +183,6 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 	if own := c.own; own != nil && !own.isPendingOn(&c.base) {
 		switch isChosen, isKnown := c.findOwnOutcome(); {
 		case c.computeTags != nil, mutation.IsDisabled("a proposer looks its proposal up among the ancestors"):
-		case !isKnown && !c.write.origin.UsesFormat3:
-			c.recoverOutcome()
-			return false
 		case !isKnown && c.decisions == nil:
 			return true
 		case !isKnown:
@@ -201,9 +198,6 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 		_, c.verdict = c.computeTags(&c.base)
 	} else if c.resolution == nil {
 		c.verdict = c.check.Check(&c.base, c.wallNanos)
-	}
-	if c.verdict == nil && !c.write.origin.UsesFormat3 {
-		c.verdict = c.checkClaim(nil)
 	}
 	if c.verdict != nil && (c.own == nil || mutation.IsDisabled("a proposer withdraws its proposal before it fails")) {
 		c.own = nil
@@ -227,20 +221,6 @@ func (c *ConditionalChange) findOwnOutcome() (isChosen, isKnown bool) {
 // needsDecisions reports, after checkBase, whether only a chosen list can show the outcome of the own proposal.
 func (c *ConditionalChange) needsDecisions() bool { return c.own != nil && !c.own.isPendingOn(&c.base) }
 
-// recoverOutcome follows, before format 3, a version that does not descend from the base of the own proposal. The promises no longer show
-// that base's proposals, but no other is chosen unless they show a later accept.
-func (c *ConditionalChange) recoverOutcome() {
-	c.ballot = c.chooseBallot()
-	c.runBallotRound(&Consensus{Promise: c.ballot}, nil, func(promises *ballotRound) {
-		isOutbid := promises.accepted.Accepted.Compare(c.ownBallot) > 0 && !mutation.IsDisabled("an outbid proposal is not committed below a newer version")
-		if isOutbid || c.base.ID.Version.Compare(c.own.State.ID.Version) < 0 {
-			c.write.end(ErrUndecided)
-		} else {
-			c.proposeOwn()
-		}
-	})
-}
-
 func (c *ConditionalChange) chooseBallot() Ballot {
 	c.firstBallotNanos, c.ballotNanos, c.backoffEndNanos = cmp.Or(c.firstBallotNanos, c.wallNanos), c.wallNanos, 0
 	return Ballot{c.highest.advance(c.wallNanos + c.getRoundLead()), c.random.Uint64()}
@@ -249,7 +229,7 @@ func (c *ConditionalChange) chooseBallot() Ballot {
 // getRoundLead returns the nanoseconds by which the next round exceeds the servers' time. Of the proposers that prepare
 // at about the same time, the oldest then wins instead of the last.
 func (c *ConditionalChange) getRoundLead() uint64 {
-	if c.backoff == 0 || !c.write.origin.UsesReservations || mutation.IsDisabled("an outbid proposer gains priority with its age") {
+	if c.backoff == 0 || mutation.IsDisabled("an outbid proposer gains priority with its age") {
 		return 0
 	}
 	ageNanos := c.wallNanos - min(c.wallNanos, c.firstBallotNanos)

@@ -193,10 +193,10 @@ func (l *decisionList) recordAdoption(adopted VersionID) {
 	}
 }
 
-// buildDecisions returns the list for an accept of proposal, which may be nil, in the present ballot. It is nil before format 3.
+// buildDecisions returns the list for an accept of proposal, which may be nil, in the present ballot. It is nil for a tag update.
 func (c *ConditionalChange) buildDecisions(proposal *Proposal) *decisionList {
 	highest := &c.promises.accepted
-	if c.computeTags != nil || !c.write.origin.UsesFormat3 && (c.resolution == nil || highest.Decisions == "") {
+	if c.computeTags != nil {
 		return nil
 	}
 	list := decodeDecisions(highest)

@@ -129,7 +129,8 @@ func (w *Write) isOverlapped() bool {
 func (w *Write) getModification(position VersionPosition) (_ Modification, rank uint64) {
 	const second = uint64(time.Second)
 	timestamp, highest := position.Timestamp.dataNanos, w.highest.dataNanos
-	date := w.origin.limitDate(timestamp, position.WallNanos)
+	// The timestamp is later than the time if the key was once changed under a clock that was ahead.
+	date := min(timestamp, position.WallNanos)
 	// A version above a position that was chosen before the landing has not seen that landing.
 	if w.isOverlapped() || highest > timestamp {
 		date, rank = date-min(date, second), 1
@@ -201,15 +202,6 @@ func convertDate(date time.Time) uint64 {
 	return uint64(max(date.UnixMilli(), 0)) * uint64(time.Millisecond)
 }
 
-// limitDate returns the date of a change with the given timestamp and time. The timestamp is later if the key
-// was once changed under a clock that was ahead. A coordinator's own clock is no evidence of that.
-func (o *Origin) limitDate(timestampNanos, wallNanos uint64) uint64 {
-	if o.UsesServerClocks {
-		return min(timestampNanos, wallNanos)
-	}
-	return timestampNanos
-}
-
 // observeCommitReply notes a reply, among those that decide u, that shows another write or a guard.
 func (u *Update) observeCommitReply(slot Slot, tag Tag, reply *Reply) {
 	if !u.done && tag == tagCommit && reply.Status == StatusOK {
@@ -223,5 +215,5 @@ func (u *Update) observeCommitReply(slot Slot, tag Tag, reply *Reply) {
 // of it, by a second Update that amends it. They may if every write that commits later
 // has seen the update, which is so when 10 servers stored it before any fragment of that write.
 func (u *Update) GetReportableTime() (_ time.Time, isReportable bool) {
-	return time.Unix(0, int64(u.origin.limitDate(u.state.ID.Metadata[RegisterHeaders].metadataNanos, u.getTime()))), !u.isOverlapped
+	return time.Unix(0, int64(min(u.state.ID.Metadata[RegisterHeaders].metadataNanos, u.getTime()))), !u.isOverlapped
 }

@@ -12,6 +12,8 @@ type requestQueue struct {
 	servers   *[SlotCount]KeyState
 	operation Operation
 	pending   []func()
+	// wallNanos is the time of the servers' clocks during the operation.
+	wallNanos uint64
 }
 
 func (q *requestQueue) Send(slot Slot, tag Tag, request *Request) bool {
@@ -20,6 +22,7 @@ func (q *requestQueue) Send(slot Slot, tag Tag, request *Request) bool {
 		mutation, reply := sent.GetMutation(&Partition{Assignment: Assignment{Epoch: sent.Epoch}, Slot: slot}, Instant{Boot: 1}), Reply{Clock: Instant{Boot: 1}}
 		q.servers[slot].Apply(&mutation, nil)
 		q.servers[slot].Report(&sent, &reply)
+		reply.WallNanos = q.wallNanos
 		if sent.Kind != RequestConfirm && !q.operation.IsFinished() {
 			q.operation.HandleReply(slot, tag, &reply)
 		}
@@ -45,7 +48,7 @@ func (q *requestQueue) runToEnd() {
 // startWrite starts a write at wallTime, which sets modification when it commits.
 func startWrite(servers *[SlotCount]KeyState, id byte, wallTime time.Duration, modification *Modification) *requestQueue {
 	write := new(Write)
-	queue := &requestQueue{servers: servers, operation: write}
+	queue := &requestQueue{servers: servers, operation: write, wallNanos: uint64(wallTime)}
 	write.Init(Route{Sender: queue}, WriteOptions{
 		Version: VersionID{id}, Marker: &Marker{}, Origin: Origin{WallNanos: uint64(wallTime)},
 		DateHeaders: func(headers string, chosen Modification) string {
@@ -59,7 +62,7 @@ func startWrite(servers *[SlotCount]KeyState, id byte, wallTime time.Duration, m
 
 func runHeaderUpdate(servers *[SlotCount]KeyState, options UpdateOptions) *Update {
 	update := new(Update)
-	queue := &requestQueue{servers: servers, operation: update}
+	queue := &requestQueue{servers: servers, operation: update, wallNanos: options.Origin.WallNanos}
 	update.Init(Route{Sender: queue}, options)
 	update.Start()
 	queue.runToEnd()
@@ -104,7 +107,7 @@ type queueExecutor struct {
 }
 
 func (e queueExecutor) Execute(_ string, build func(Route) Operation) error {
-	queue := &requestQueue{servers: e.servers}
+	queue := &requestQueue{servers: e.servers, wallNanos: e.GetOrigin().WallNanos}
 	queue.operation = build(Route{Sender: queue})
 	queue.operation.Start()
 	queue.runToEnd()
@@ -114,21 +117,22 @@ func (e queueExecutor) Execute(_ string, build func(Route) Operation) error {
 func (queueExecutor) GetOrigin() Origin     { return Origin{WallNanos: 5e9} }
 func (queueExecutor) GenerateNonce() uint64 { return 7 }
 
-func TestAmendmentUndoesNoOtherUpdate(t *testing.T) {
-	for _, expected := range []string{"amended", "second"} {
+func TestDateOfSelfCopyUndoesNoOtherUpdate(t *testing.T) {
+	for _, expected := range []string{"first", "second"} {
 		var servers [SlotCount]KeyState
 		startWrite(&servers, 1, time.Second, new(Modification)).runToEnd()
 		_, err := (&SelfCopy{
 			ComputeHeaders: func(*State) (string, error) { return "first", nil },
 			AdvanceDate: func(string, time.Time) string {
 				if expected == "second" {
-					runHeaderUpdate(&servers, UpdateOptions{Value: expected})
+					runHeaderUpdate(&servers, UpdateOptions{Value: expected, Origin: Origin{WallNanos: 6e9}})
 				}
 				return "amended"
 			},
 		}).Run(queueExecutor{servers: &servers})
 		require.NoError(t, err)
-		require.Equal(t, expected, servers[0].State.Values[RegisterHeaders])
+		require.Equal(t, expected, servers[0].State.SplitValues()[RegisterHeaders])
+		require.True(t, servers[0].State.ID.hasDate())
 	}
 }
 
@@ -145,7 +149,7 @@ func TestWriteFollowsTheTimeOfAHeaderUpdateThatADeleteOvertook(t *testing.T) {
 		var deletes []*requestQueue
 		for id := range byte(2) {
 			operation := new(Delete)
-			queue := &requestQueue{servers: &servers, operation: operation}
+			queue := &requestQueue{servers: &servers, operation: operation, wallNanos: 2e9}
 			operation.Init(Route{Sender: queue}, VersionID{2 + id}, Origin{WallNanos: 2e9})
 			operation.Start()
 			queue.runRound()
@@ -205,6 +209,9 @@ func TestDateOfConditionalWriteValidatesNoCompletionThatHasLanded(t *testing.T) 
 		landingNanos, position := claimNanos+uint64(landingDelay), VersionPosition{DataTimestamp{claimNanos}, claimNanos}
 		var completion Write
 		completion.options.Position, completion.origin.WallNanos = &position, landingNanos
+		for slot := range AllSlots.All() {
+			completion.recordClock(slot, &Reply{WallNanos: landingNanos})
+		}
 		completed, _ := completion.getModification(position)
 
 		ballotNanos := landingNanos + uint64(landingAge)

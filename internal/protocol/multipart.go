@@ -24,11 +24,11 @@ type PartJoiner interface {
 	CopyParts(version VersionID, completeOptions func(WriteOptions) (WriteOptions, error)) error
 }
 
-// Completion is one request to publish a multipart upload. If its RecordKey is empty, it agrees with no other.
+// Completion is one request to publish a multipart upload.
 type Completion struct {
 	UploadRecord
 	Joiner PartJoiner
-	// Version is equal for requests that publish the same object, and random if RecordKey is empty.
+	// Version is equal for requests that publish the same object.
 	Version VersionID
 	// Condition may be nil.
 	Condition *Condition
@@ -126,14 +126,12 @@ func (c *Completion) publishVersion() error {
 	current, err := c.readUnpublished()
 	if err != nil {
 		return err
-	} else if c.RecordKey == "" {
-		return c.writeParts(c.Version, func(options WriteOptions) (WriteOptions, error) { return options, nil })
 	}
 	c.predecessor = *current
 	switch claim, err := c.readClaim(); {
 	case err != nil:
 		return err
-	case claim == nil && c.UsesFormat3 && !mutation.IsDisabled("concurrent attempts land different versions"):
+	case claim == nil && !mutation.IsDisabled("concurrent attempts land different versions"):
 		return c.publishNewVersion(c.buildVersionID(c.Executor.GenerateNonce()))
 	case claim == nil:
 		return c.publishPosition(c.Version, nil, new(bool))
@@ -232,12 +230,11 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	}
 	options.attempt, options.Position = a, &VersionPosition{DataTimestamp{claim.Timestamp}, claim.WallNanos}
 	if claim.claimTarget == own {
-		a.ignoresClient = claim.isFormat2
 		return options, nil
 	}
 	c.hasJoinedPosition = true
 	c.dateRetry(a, now.WallNanos)
-	if !a.date.IsZero() && c.Executor.GetOrigin().UsesReservations && !mutation.IsDisabled("a retry reserves its date before it reads the key") {
+	if !a.date.IsZero() && !mutation.IsDisabled("a retry reserves its date before it reads the key") {
 		if err = storeReservation(c.Executor, c.Key, buildWriteReservation(claim.getVersion(), a.date.dataNanos)); err != nil {
 			return options, err
 		}

@@ -30,8 +30,6 @@ type completionAttempt struct {
 	stopwatch Stopwatch
 	// maxStartDelay bounds the stopwatch at the start of the Write.
 	maxStartDelay time.Duration
-	// ignoresClient is set if the attempt cannot release its claim.
-	ignoresClient bool
 	// date, unless zero, replaces the time of the position as that of the version.
 	date DataTimestamp
 	// minDateNanos, unless zero, is the Modification.Time of the state that the version replaces.
@@ -65,11 +63,9 @@ func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJ
 		claim := decodeClaim(outcome)
 		switch {
 		case proposed != nil && (outcome == "" || mutation.IsDisabled("upload has one outcome") && outcome == abortOutcome):
-			claim = &uploadClaim{claimTarget: *proposed, isFormat2: !c.UsesFormat3}
+			claim = &uploadClaim{claimTarget: *proposed}
 		case claim == nil || claim.isPublished || !canJoin(claim):
 			return outcome
-		case c.UsesFormat3:
-			claim.upgradeFormat()
 		}
 		claim.addAttempt(a.nonce)
 		a.target = &claim.claimTarget

@@ -44,7 +44,7 @@ func (r *UploadRecord) restoreFences(published *State) error {
 
 // fenceFailedChanges returns nil once the committed version with the suffix of published is replaced, or fences every reserved version.
 func (r *UploadRecord) fenceFailedChanges(published VersionID) error {
-	if !r.Executor.GetOrigin().UsesReservations || mutation.IsDisabled("a repeated completion fences the changes that have failed since its claim") {
+	if mutation.IsDisabled("a repeated completion fences the changes that have failed since its claim") {
 		return nil
 	}
 	return r.Executor.Execute(r.Key, func(route Route) Operation {

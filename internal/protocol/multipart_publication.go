@@ -81,7 +81,7 @@ func (r *UploadRecord) checkFragments(claim *uploadClaim) error {
 // is then open, or its record shows the publication. It returns ErrNotFound if the upload has ended.
 func (r *UploadRecord) ResolveInterruptedClaim() error {
 	claim, err := r.readClaim()
-	if claim == nil || claim.isPublished || !r.UsesFormat3 {
+	if claim == nil || claim.isPublished {
 		return err
 	}
 	if err = r.resolveClaim(claim); err == ErrSuperseded && !claim.IsConditional {

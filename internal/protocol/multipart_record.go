@@ -43,13 +43,11 @@ type UploadRecord struct {
 	Executor TimedExecutor
 	// Key is that of the object, and RecordKey that of the record.
 	Key, RecordKey string
-	// Without UsesFormat3, a claim ends only if it is conditional, and its only attempt releases it.
-	UsesFormat3 bool
 }
 
 // DecideAbort returns nil if no completion has succeeded or ever will, and ErrNotFound if the record is deleted.
 // It waits for a completion that is in progress, and returns ErrOtherCompletion if that has taken effect. While that is
-// unknown, or the object lacks fragments, the error is ErrClaimed, or without UsesFormat3, where no retry could succeed, ErrOtherCompletion.
+// unknown, or the object lacks fragments, the error is ErrClaimed.
 func (r *UploadRecord) DecideAbort() error {
 	for range maxClaimCount {
 		outcome, err := decideOutcome(r.Executor, r.RecordKey, abortOutcome)
@@ -62,7 +60,7 @@ func (r *UploadRecord) DecideAbort() error {
 		}
 		switch {
 		case err == errPublished, err == errReplaced, err == ErrSuperseded, mutation.IsDisabled("an abort waits for the release of a claim"),
-			err == ErrClaimed && (!r.UsesFormat3 || mutation.IsDisabled("an abort is refused while the outcome is unknown")):
+			err == ErrClaimed && mutation.IsDisabled("an abort is refused while the outcome is unknown"):
 			return ErrOtherCompletion
 		case err != nil:
 			return err
@@ -154,8 +152,10 @@ func (r *UploadRecord) resolveClaim(claim *uploadClaim) error {
 
 // resolveAttempts is resolveClaim, except that ErrSuperseded may concern a claim which another resolution has removed.
 func (r *UploadRecord) resolveAttempts(claim *uploadClaim) (err error) {
-	if claim.isFormat2 && r.UsesFormat3 {
-		if claim, err = r.changeClaim(&claim.claimTarget, (*uploadClaim).upgradeFormat); claim == nil {
+	if claim.isFormat2 {
+		// Only in the current encoding does every further attempt change the claim.
+		claim, err = r.changeClaim(&claim.claimTarget, func(*uploadClaim) {})
+		if claim == nil {
 			return err
 		}
 	}
@@ -168,7 +168,7 @@ func (r *UploadRecord) resolveAttempts(claim *uploadClaim) (err error) {
 	if isReleased, err := r.awaitRelease(&claim.claimTarget, deadlineWait*3/2); isReleased || err != nil {
 		return err
 	}
-	if err := r.checkCurrentState(claim); err != nil && (err != ErrSuperseded || !claim.IsConditional || claim.isFormat2) {
+	if err := r.checkCurrentState(claim); err != nil && (err != ErrSuperseded || !claim.IsConditional) {
 		return err
 	}
 	elapsed, _ := stopwatch()
@@ -182,7 +182,7 @@ func (r *UploadRecord) resolveAttempts(claim *uploadClaim) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if claim.isFormat2 || mutation.IsDisabled("a resolution removes the attempts that had no effect") {
+	} else if mutation.IsDisabled("a resolution removes the attempts that had no effect") {
 		return ErrClaimed
 	}
 	_, err = r.changeClaim(&claim.claimTarget, func(current *uploadClaim) { current.removeAttempts(claim.attempts...) })

@@ -24,7 +24,7 @@ func (q *querier) mayStartCommit() bool {
 const tagQuery, tagReserve = tagLand - 1, tagLand - 2
 
 func (q *querier) sendQueries(slots SlotSet) {
-	q.prepareRequest(RequestRead).NeedsWallClock = q.origin.UsesServerClocks
+	q.prepareRequest(RequestRead).NeedsWallClock = true
 	for slot := range slots.All() {
 		if q.sendRequest(slot, tagQuery) {
 			q.queryPending.Add(slot)

@@ -42,9 +42,7 @@ type ReadOptions struct {
 	Conditional bool
 	// SpareVotes is the number of voters asked beyond VoteQuorum, so that a slow one costs nothing.
 	SpareVotes int
-	// UsesFormat2 allows digests and whole copies.
-	UsesFormat2 bool
-	// ExpectsCopy, with UsesFormat2, says that the key probably has a whole copy or no object. The read then
+	// ExpectsCopy says that the key probably has a whole copy or no object. The read then
 	// begins by asking only the copy slot for bytes.
 	ExpectsCopy bool
 	// versionOnly accepts any register values of a current, committed version.
@@ -104,7 +102,7 @@ func (r *Read) Init(route Route, options ReadOptions) {
 		r.sources.maxRequestCount = maxChangeReadRequests
 	}
 	r.NonVoters |= route.Assignment.Joining
-	if options.UsesFormat2 && options.Sink != nil {
+	if options.Sink != nil {
 		r.wholeCopy.slot = GetCopySlot(route.Key)
 		r.wholeCopy.isExpected = options.ExpectsCopy && (!options.Known.IsLive() || options.Known.Marker.AllowsCopy())
 	}
@@ -260,8 +258,7 @@ func (r *Read) sendBatch(batch *requestBatch) {
 			request.Fetch.Mode = FetchNothing
 		} else {
 			// A move leaves the whole copy on the former holder.
-			request.Fetch.AcceptsCopy = r.options.UsesFormat2 &&
-				(source == r.wholeCopy.slot || source >= SlotCount && !mutation.IsDisabled("a read finds the whole copy on a former holder"))
+			request.Fetch.AcceptsCopy = source == r.wholeCopy.slot || source >= SlotCount && !mutation.IsDisabled("a read finds the whole copy on a former holder")
 		}
 		if !r.sendRequest(source, s.getNextTag(source)) {
 			r.endRequest(source, sourceFailed)

@@ -32,7 +32,7 @@ func (t *digestTable) getReply(slot Slot) *digestReply {
 // maySpeculate reports whether first requests may leave out the state or the bytes, at the risk of being repeated.
 // Former holders need the same part of the budget.
 func (r *Read) maySpeculate() bool {
-	return r.options.UsesFormat2 && len(r.Assignment.GetFormerHolders()) == 0
+	return len(r.Assignment.GetFormerHolders()) == 0
 }
 
 // chooseDigestSlots returns the slots of the first batch that get AllowsDigest. One slot always describes its state.

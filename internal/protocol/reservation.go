@@ -118,15 +118,13 @@ func storeReservation(executor Executor, key string, reserved Reservation) error
 
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
-	c.renewal.isAllowed = c.origin.UsesReservations && c.origin.Client != nil
+	c.renewal.isAllowed = c.origin.Client != nil
 	c.startReservation(state, buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos))
 }
 
 // startReservation is startCommit with a preceding round that stores reserved. That round uses commitPending and holders as a commit does.
 func (c *committer) startReservation(state State, reserved Reservation) {
-	if c.origin.UsesReservations {
-		c.reservation = &Consensus{Reserved: reserved}
-	}
+	c.reservation = &Consensus{Reserved: reserved}
 	c.startCommit(state)
 }
 
@@ -209,7 +207,7 @@ func (w *reservationWait) getFenceTime(base *StateID) DataTimestamp {
 
 // mayFollowFailedChange reports whether a change that had failed before c began can sort above the own proposal.
 func (c *ConditionalChange) mayFollowFailedChange() bool {
-	return !c.write.origin.UsesReservations || c.reservationWait.reserved.Version.Compare(c.own.State.ID.Version) > 0 ||
+	return c.reservationWait.reserved.Version.Compare(c.own.State.ID.Version) > 0 ||
 		mutation.IsDisabled("only an earlier reservation requires fences")
 }
 

@@ -17,7 +17,7 @@ type clockedRead struct {
 func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
 	read := new(clockedRead)
 	read.clock.origin = origin
-	read.Init(route, ReadOptions{UsesFormat2: true, versionOnly: versionOnly, precedesChange: true, needsWallClock: origin.UsesServerClocks})
+	read.Init(route, ReadOptions{versionOnly: versionOnly, precedesChange: true, needsWallClock: true})
 	return read
 }
 

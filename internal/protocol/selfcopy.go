@@ -14,22 +14,20 @@ type SelfCopy struct {
 	// second as its date.
 	ComputeHeaders func(current *State) (string, error)
 	// AdvanceDate returns the new headers with a date that no later version can precede by its Modification.
-	// With UsesFormat3 the date goes into RegisterDate instead, and readers apply it to the headers.
+	// A date that changes the headers goes into RegisterDate, and readers apply it to the headers.
 	AdvanceDate func(headers string, date time.Time) string
 	// IsAmendment says that the new headers repeat those that were read. They then sort directly
 	// after them, so that they undo no concurrent update, and they keep the second of their date.
 	IsAmendment bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
-	// Annex, if not empty, replaces the annex in the same commit. Without UsesFormat3, only an existing one is replaced.
-	Annex       string
-	UsesFormat3 bool
+	// Annex, if not empty, replaces the annex in the same commit.
+	Annex string
 }
 
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
-	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags}
-	options.annex, options.createsAnnex = c.Annex, c.UsesFormat3
+	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags, annex: c.Annex}
 	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {
 			return present.amend(uint32(options.Writer) | 1), nil
@@ -48,14 +46,10 @@ func (c *SelfCopy) Run(executor Executor) (*State, error) {
 // publishDate advances the date of committed. A failure only leaves it with its earlier date.
 func (c *SelfCopy) publishDate(executor Executor, committed *State, date time.Time) *State {
 	undated := committed.SplitValues()[RegisterHeaders]
-	headers := c.AdvanceDate(undated, date)
-	if headers == undated {
+	if c.AdvanceDate(undated, date) == undated {
 		return committed
 	}
-	options := buildDateAmendment(committed, headers)
-	if c.UsesFormat3 && !mutation.IsDisabled("the date of a self-copy has its own register") {
-		options = buildDateUpdate(committed.ID.Version, MetadataTimestamp{metadataNanos: uint64(date.UnixNano())})
-	}
+	options := buildDateUpdate(committed.ID.Version, MetadataTimestamp{metadataNanos: uint64(date.UnixNano())})
 	update, err := runUpdate(executor, c.Key, options)
 	if err != nil {
 		return committed
@@ -76,19 +70,5 @@ func buildDateUpdate(version Version, date MetadataTimestamp) UpdateOptions {
 			return formatDate(date), nil
 		},
 		chooseTimestamp: func(MetadataTimestamp) (MetadataTimestamp, error) { return date, nil },
-	}
-}
-
-// buildDateAmendment replaces the headers of committed by dated, unless another update has replaced them.
-func buildDateAmendment(committed *State, dated string) UpdateOptions {
-	return UpdateOptions{
-		Register: RegisterHeaders,
-		ComputeValue: func(current *State) (string, error) {
-			if current.ID.compareRegister(&committed.ID, RegisterHeaders) != 0 && !mutation.IsDisabled("self-copy changes only the version that it read") {
-				return "", ErrSuperseded
-			}
-			return dated, nil
-		},
-		chooseTimestamp: func(present MetadataTimestamp) (MetadataTimestamp, error) { return present.amend(0), nil },
 	}
 }

@@ -10,17 +10,15 @@ type UpdateOptions struct {
 	Value string
 	// ComputeValue derives the new value from the current version, without the annex. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
-	// Known and UsesFormat2 have the meaning that they have in ReadOptions.
-	Known       State
-	UsesFormat2 bool
+	// Known has the meaning that it has in ReadOptions.
+	Known State
 	// Writer is random and unique per update.
 	Writer uint64
 
 	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
 	tags *string
-	// annex, if not empty, replaces RegisterAnnex in that commit. Without createsAnnex, only an existing one is replaced.
-	annex        string
-	createsAnnex bool
+	// annex, if not empty, replaces RegisterAnnex in that commit.
+	annex string
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
 	// of from the time. Its error fails the Update.
 	chooseTimestamp func(present MetadataTimestamp) (MetadataTimestamp, error)
@@ -88,7 +86,7 @@ func (u *Update) Init(route Route, options UpdateOptions) {
 	u.closed, u.closedHolders, u.closedBallot = 0, 0, Ballot{}
 	u.origin = options.Origin
 	u.recordOutage(&route)
-	u.read.Init(route, ReadOptions{Known: options.Known, UsesFormat2: options.UsesFormat2, versionOnly: true, precedesChange: true, needsWallClock: u.origin.UsesServerClocks})
+	u.read.Init(route, ReadOptions{Known: options.Known, versionOnly: true, precedesChange: true, needsWallClock: true})
 }
 
 // Start implements Operation.
@@ -201,7 +199,7 @@ func (u *Update) buildState() (state State, err error) {
 	if options.chooseTimestamp != nil && err == nil {
 		timestamp, err = options.chooseTimestamp(timestamps[options.Register])
 	}
-	if options.Register == RegisterHeaders && u.origin.UsesFormat3 {
+	if options.Register == RegisterHeaders {
 		state.ID.saveWriteTime()
 	}
 	values := state.SplitValues()
@@ -209,7 +207,7 @@ func (u *Update) buildState() (state State, err error) {
 	if options.tags != nil {
 		values[RegisterTags], timestamps[RegisterTags] = *options.tags, u.chooseMetadataTimestamp(&state.ID, RegisterTags, options.Writer)
 	}
-	if options.annex != "" && (options.createsAnnex || state.ID.hasAnnex()) {
+	if options.annex != "" {
 		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, u.chooseMetadataTimestamp(&state.ID, RegisterAnnex, options.Writer)
 	}
 	state.joinValues(&values)

@@ -36,15 +36,9 @@ var ErrAbandoned = errors.New("the client has disconnected")
 
 // Origin describes the coordinator and the client of a change.
 type Origin struct {
-	// UsesServerClocks is false only while some servers cannot report their wall clocks. WallNanos,
-	// the coordinator's wall clock, then gives the time of the change. Otherwise it only checks theirs.
-	// Expiry and repair leave it 0, because the clock of a storage server is not independent of the readings.
-	UsesServerClocks bool
-	WallNanos        uint64
-	// UsesReservations makes an unconditional change store a Reservation before its commit. It needs cluster version 3.
-	UsesReservations bool
-	// UsesFormat3 says that the cluster is at version 3.
-	UsesFormat3 bool
+	// WallNanos is the coordinator's wall clock, which only checks those of the servers. Expiry and repair leave it 0,
+	// because the clock of a storage server is not independent of the readings.
+	WallNanos uint64
 	// UsesFormat4 says that the cluster version is at least 4. Without it, the change sends and stores no element of that version.
 	UsesFormat4 bool
 	// Client may be nil.
@@ -82,7 +76,7 @@ func (c *changeClock) recordClock(slot Slot, reply *Reply) {
 // coordinator's clock agrees, which the signature of a request has compared with the client's.
 func (c *changeClock) hasTime() bool {
 	count := c.sampled.Count()
-	if !c.origin.UsesServerClocks || count >= CommitQuorum {
+	if count >= CommitQuorum {
 		return true
 	}
 	if c.origin.WallNanos == 0 && !mutation.IsDisabled("expiry and repair read 10 clocks") {
@@ -117,7 +111,7 @@ func (c *changeClock) isTooLate(wallNanos uint64) bool {
 
 // getTime requires hasTime.
 func (c *changeClock) getTime() uint64 {
-	if !c.origin.UsesServerClocks || mutation.IsDisabled("timestamps come from the servers' clocks") {
+	if mutation.IsDisabled("timestamps come from the servers' clocks") {
 		return c.origin.WallNanos
 	}
 	// A median that is too late is one of CommitQuorum readings or more. The fifth lowest of those also lies between right clocks.

@@ -89,9 +89,6 @@ type Write struct {
 func (w *Write) Init(route Route, options WriteOptions) {
 	*w = Write{}
 	w.Route, w.options, w.origin, w.copySlot = route, options, options.Origin, GetCopySlot(route.Key)
-	if options.attempt != nil && options.attempt.ignoresClient {
-		w.origin.Client = nil
-	}
 }
 
 // GetPlacements returns the fragments that have landed or still may.
@@ -129,7 +126,7 @@ func (w *Write) Start() {
 
 func (w *Write) sendFragment(slot, index Slot) {
 	request := w.prepareRequest(RequestLand)
-	request.Fragment, request.NeedsWallClock = Upload{Version: w.options.Version, Index: index}, w.origin.UsesServerClocks
+	request.Fragment, request.NeedsWallClock = Upload{Version: w.options.Version, Index: index}, true
 	request.Fragment.HasCopy = w.options.StoresCopy && slot == index && slot == w.copySlot
 	w.sent[slot].Add(index)
 	if w.sendRequest(slot, tagLand+Tag(index)) {

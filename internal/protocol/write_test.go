@@ -51,7 +51,7 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 			if queue = slices.Delete(queue, index, index+1); failing.Contains(land.slot) {
 				write.HandleError(land.slot, land.tag)
 			} else {
-				write.HandleReply(land.slot, land.tag, &Reply{Clock: Instant{Boot: 1}})
+				write.HandleReply(land.slot, land.tag, &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
 			}
 		}
 		require.NoError(t, write.Err(), "iteration=%d failing=%014b sent=%v", iteration, failing, write.sent)
@@ -62,7 +62,9 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 	const lastSlot = SlotCount - 1
 	for name, endWait := range map[string]func(*Write){
-		"reply": func(w *Write) { w.HandleReply(lastSlot, tagLand+lastSlot, &Reply{Clock: Instant{Boot: 1}}) },
+		"reply": func(w *Write) {
+			w.HandleReply(lastSlot, tagLand+lastSlot, &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
+		},
 		"errors": func(w *Write) {
 			w.HandleError(lastSlot, tagLand+lastSlot)
 			w.HandleError(lastSlot, tagLand+lastSlot)
@@ -74,11 +76,11 @@ func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
 		write.Init(Route{Sender: &queue}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, AwaitsAllSlots: true})
 		write.Start()
 		for slot := range Slot(lastSlot) {
-			write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+			write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
 		}
 		write.HandleTimer(TimerHedge)
 		for _, handoff := range queue[SlotCount:] {
-			write.HandleReply(handoff.slot, handoff.tag, &Reply{Clock: Instant{Boot: 1}})
+			write.HandleReply(handoff.slot, handoff.tag, &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
 		}
 		require.False(t, write.committing, name)
 		endWait(&write)
@@ -97,10 +99,10 @@ func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.
 		write.Init(Route{Sender: &queue}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, Placements: &placements})
 		landCount := 0
 		for write.Start(); !write.IsDone(); queue = queue[1:] {
-			call, reply := queue[0], Reply{Clock: Instant{Boot: 1}}
+			call, reply := queue[0], Reply{Clock: Instant{Boot: 1}, WallNanos: 1}
 			if call.tag == tagCommit {
 				reply.State, reply.Assignment = write.state, &Assignment{Epoch: 1, Nodes: nodes}
-			} else {
+			} else if call.tag != tagReserve {
 				landCount++
 			}
 			write.HandleReply(call.slot, call.tag, &reply)
@@ -118,7 +120,7 @@ func TestWriteThatNeedsAllSlotsHandsNothingOff(t *testing.T) {
 	write.Init(Route{Sender: &queue, Slow: slow}, WriteOptions{Version: VersionID{1}, Marker: &Marker{}, NeedsAllSlots: true})
 	write.Start()
 	for slot := Slot(1); slot < SlotCount; slot++ {
-		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
 	}
 	write.HandleTimer(TimerHedge)
 	require.False(t, write.IsDone())
@@ -134,7 +136,7 @@ func TestClusterThatIsSlowAsAWholeGetsNoHandoffs(t *testing.T) {
 	write.Start()
 	write.HandleTimer(TimerHedge)
 	for slot := range Slot(CommitQuorum) {
-		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}})
+		write.HandleReply(slot, tagLand+Tag(slot), &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})
 	}
 	require.Len(t, queue, SlotCount)
 	write.HandleTimer(TimerHedge)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
@@ -45,10 +44,7 @@ func (s sourceList) fitsMessage() bool {
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
-	condition, err := p.convertCondition(request.Condition)
-	if err != nil {
-		return err
-	}
+	condition := convertCondition(request.Condition)
 	if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
 		return err
 	}
@@ -56,12 +52,10 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 	if err != nil {
 		return err
 	}
-	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Version: generateVersionID(), Condition: condition}
+	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Condition: condition}
 	completion.GetDate = convertGetDate(request.GetDate)
-	if p.decidesOutcomes() && request.RecordKey != "" {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
-		completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
-	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
+	completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
 	return classifyError(completion.Run())
 }
 
@@ -87,9 +81,6 @@ func (p *Proxy) changeRecord(recordKey string, client object.Client, change func
 	}
 	releasePermit := sync.OnceFunc(func() { p.operations.release(permit) })
 	defer releasePermit()
-	if !p.decidesOutcomes() {
-		return nil
-	}
 	record := p.newUploadRecord(object.GetPlacementKey(recordKey), client, releasePermit)
 	record.RecordKey = recordKey
 	return classifyError(change(&record))
@@ -97,7 +88,7 @@ func (p *Proxy) changeRecord(recordKey string, client object.Client, change func
 
 // newUploadRecord returns a record without its RecordKey. beforeSleep is called whenever the request waits for another.
 func (p *Proxy) newUploadRecord(key string, client object.Client, beforeSleep func()) protocol.UploadRecord {
-	return protocol.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key, UsesFormat3: p.usesFormat3()}
+	return protocol.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key}
 }
 
 // timedExecutor implements protocol.TimedExecutor.
@@ -114,9 +105,6 @@ func (e timedExecutor) Sleep(duration time.Duration) {
 	e.beforeSleep()
 	time.Sleep(duration)
 }
-
-// decidesOutcomes reports whether every proxy can read a record that holds the outcome of its upload.
-func (p *Proxy) decidesOutcomes() bool { return p.GetClusterVersion() >= format.Version2 }
 
 // readSource is readObject for the bytes that source describes.
 func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *object.Object) (*protocol.Marker, error) {

@@ -4,18 +4,14 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
 
 // convertCondition returns nil for nil.
-func (p *Proxy) convertCondition(condition *object.Condition) (*protocol.Condition, error) {
+func convertCondition(condition *object.Condition) *protocol.Condition {
 	if condition == nil {
-		return nil, nil
-	}
-	if err := p.GetClusterVersion().Require(format.Version2, "a conditional write"); err != nil {
-		return nil, err
+		return nil
 	}
 	converted := &protocol.Condition{DependsOnMetadata: condition.DependsOnTags, Check: func(current *protocol.State, _ uint64) error {
 		if !current.IsLive() {
@@ -24,7 +20,7 @@ func (p *Proxy) convertCondition(condition *object.Condition) (*protocol.Conditi
 		return condition.Check(new(buildInfo(current)))
 	}}
 	converted.GetDate = convertGetDate(condition.GetDate)
-	return converted, nil
+	return converted
 }
 
 // convertGetDate returns nil for nil.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -149,17 +148,4 @@ func TestUploadIsAbortedAfterFailedCondition(t *testing.T) {
 	require.NoError(t, p.CancelCompose(request.RecordKey, nil))
 	request.Condition = &object.Condition{}
 	require.ErrorIs(t, p.Compose(request), object.ErrNotFound)
-}
-
-func TestConditionalChangesNeedClusterVersion2(t *testing.T) {
-	t.Parallel()
-	_, cluster := newSmallProxy(t, t.TempDir())
-	clusterMap := *cluster.GetMap()
-	clusterMap.ClusterVersion = format.Version1
-	cluster.SetMap(&clusterMap)
-	p := newSecondProxy(cluster)
-	_, err := putIf(p, "b/tile", nil, &object.Condition{})
-	require.ErrorIs(t, err, format.ErrUpgradePending)
-	require.ErrorIs(t, p.DeleteIf("b/tile", *matchVersion(object.Info{}), nil), format.ErrUpgradePending)
-	require.ErrorIs(t, p.Compose(object.ComposeRequest{Key: "b/tile", Condition: &object.Condition{}}), format.ErrUpgradePending)
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/faultfs"
 )
@@ -44,6 +44,19 @@ func (f *copyFixture) waitForCopy(key string, isExpected bool) {
 		state, err := f.getCopyHolder(key).GetStore().GetState(key)
 		return err == nil && state.IsSettled() && state.Fragments[0].HasCopy == isExpected
 	}, time.Minute, time.Millisecond, "key=%s has_copy=%t", key, isExpected)
+}
+
+// discardCopy leaves the holder of the whole copy with only its fragment, as in an object of format 1.
+func (f *copyFixture) discardCopy(key string) {
+	store := f.getCopyHolder(key).GetStore()
+	state, err := store.GetState(key)
+	require.NoError(f.t, err)
+	stored := &state.Fragments[0]
+	data, err := store.ReadFragment(nil, key, stored)
+	require.NoError(f.t, err)
+	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: stored.Version, Index: stored.Index}}
+	upload := protocol.Upload{Data: protocol.ExtractFragment(data, stored.Index), ReplacesCopy: true}
+	require.NoError(f.t, store.Submit(key, 0, &land, &upload, make(engine.Waiter, 1)))
 }
 
 // waitForRequestCount repeats a read, because one that a busy machine delays sends hedges.
@@ -80,26 +93,14 @@ func TestUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
 	}
 }
 
-func TestReadRestoresCopyOfFormat1Object(t *testing.T) {
+func TestReadRestoresMissingCopy(t *testing.T) {
 	const key = "b/tile"
 	f := newCopyFixture(t)
-	upgraded, previous := f.servers.GetMap(), f.servers.GetMap().Clone()
-	previous.ClusterVersion = format.Version1
-	f.servers.SetMap(previous)
 	body := f.putObject(key, 5000)
+	f.waitForCopy(key, true)
+	f.discardCopy(key)
 	f.waitForCopy(key, false)
-
-	f.servers.SetMap(upgraded)
 	f.waitForRequestCount(key, protocol.VoteQuorum)
-	checkContent(t, f.Proxy, key, body, func(int) {})
-
-	// A read that accepts no copy gets the home fragment out of it, after a restart too.
-	f.getCopyHolder(key).Stop()
-	f.servers.SetMap(previous)
-	f.getCopyHolder(key).Start(protocol.ReplicaVoter)
-	for slot := protocol.Slot(protocol.DataFragmentCount); slot < protocol.SlotCount; slot++ {
-		f.servers.GetHolder(key, slot).Stop()
-	}
 	checkContent(t, f.Proxy, key, body, func(int) {})
 }
 

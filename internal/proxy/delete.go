@@ -23,10 +23,7 @@ func (p *Proxy) Delete(key string, client object.Client) error {
 
 // DeleteIf implements object.Store.
 func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.Client) error {
-	converted, err := p.convertCondition(&condition)
-	if err != nil {
-		return err
-	}
+	converted := convertCondition(&condition)
 	permit, err := p.admitWrite(key)
 	if err != nil {
 		return err

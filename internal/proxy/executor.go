@@ -14,23 +14,16 @@ import (
 // GetClusterVersion implements object.Store.
 func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().ClusterVersion }
 
-func (p *Proxy) usesFormat2() bool { return p.GetClusterVersion() >= format.Version2 }
-
-func (p *Proxy) usesFormat3() bool { return p.GetClusterVersion() >= format.Version3 }
-
 func (p *Proxy) usesFormat4() bool { return p.GetClusterVersion() >= format.Version4 }
 
 // getOrigin waits for a pending authorization, because an operation may check client at its start.
 func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
 	coordinator.AwaitAuthorization(client)
-	return protocol.Origin{UsesServerClocks: p.usesFormat2(), UsesReservations: p.usesFormat3(), UsesFormat3: p.usesFormat3(), UsesFormat4: p.usesFormat4(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
+	return protocol.Origin{UsesFormat4: p.usesFormat4(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
 }
 
 // ReadClock implements object.Store.
 func (p *Proxy) ReadClock(key string) (time.Time, error) {
-	if err := p.GetClusterVersion().Require(format.Version2, "reading the servers' clocks"); err != nil {
-		return time.Time{}, err
-	}
 	wallNanos, err := protocol.QueryReachedTime(executor{proxy: p}, key)
 	return time.Unix(0, int64(wallNanos)), classifyError(err)
 }

@@ -96,7 +96,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 
 	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
 	copies := p.getCopyPolicy(request)
-	options.UsesFormat2, options.ExpectsCopy = p.usesFormat2(), copies.expectsCopy()
+	options.ExpectsCopy = copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		if !request.BypassesCache {

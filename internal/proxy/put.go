@@ -43,16 +43,13 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
-	condition, err := p.convertCondition(request.Condition)
-	if err != nil {
-		return object.Info{}, err
-	}
+	condition := convertCondition(request.Condition)
 	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
 	if part := request.Part; part.Number > 0 {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
-	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: p.usesFormat2()}, nil)
+	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
@@ -222,7 +219,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		}
 	}
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
-	options.StoresCopy = p.usesFormat2() && options.Marker.AllowsCopy()
+	options.StoresCopy = options.Marker.AllowsCopy()
 	var write interface {
 		protocol.Change
 		GetInsufficientLanding() protocol.Placements

@@ -162,6 +162,7 @@ func TestCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
 		}
 	})
 	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, nil, func() {}), Joiner: faultingJoiner{joiner, stopServers}, Version: generateVersionID()}
+	completion.RecordKey = request.RecordKey
 	require.NoError(t, completion.Run())
 	requireFourToleratedLosses(t, p, cluster, request.Key)
 	checkContent(t, p, request.Key, whole, func(int) {})

@@ -39,7 +39,6 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	call.run.Recycler = call
 	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), protocol.UpdateOptions{
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
-		UsesFormat2: p.usesFormat2(),
 	})
 	update, err := &call.update, call.run.Execute(&call.update)
 	if errors.Is(err, protocol.ErrGuarded) {
@@ -61,7 +60,7 @@ func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 	defer p.operations.release(permit)
 	selfCopy := protocol.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, Tags: request.Tags,
-		Annex: request.Annex, UsesFormat3: p.usesFormat3(),
+		Annex:          request.Annex,
 		ComputeHeaders: func(current *protocol.State) (string, error) { return request.ComputeHeaders(buildInfo(current)) },
 	}
 	state, err := selfCopy.Run(executor{p, request.Client})

@@ -31,5 +31,12 @@ func (v Version) Require(required Version, feature string) error {
 	return fmt.Errorf("%s requires cluster_version=%d, got %d: %w", feature, required, v, ErrUpgradePending)
 }
 
+// MinOperational is the lowest cluster version at which requests are served and recovery runs. Below it, a cluster
+// only converts its data and raises its version.
+const MinOperational = Version3
+
+// IsOperational reports whether a cluster at version v serves requests.
+func (v Version) IsOperational() bool { return v >= MinOperational }
+
 // IsSupported reports whether this program reads and writes v.
 func (v Version) IsSupported() bool { return v >= Version1 && v <= Latest }

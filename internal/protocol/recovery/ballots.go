@@ -21,8 +21,7 @@ func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Reco
 	if s.peers.reachable.Count() < protocol.CommitQuorum {
 		return
 	}
-	origin := protocol.Origin{UsesServerClocks: true, UsesFormat4: r.host.GetClusterVersion() >= format.Version4}
-	origin.UsesFormat3 = r.host.GetClusterVersion() >= format.Version3 && !mutation.IsDisabled("the ballots of repair start a list of decisions")
+	origin := protocol.Origin{UsesFormat4: r.host.GetClusterVersion() >= format.Version4}
 	for batch := range slices.Chunk(open, maxConcurrentReads) {
 		now := r.host.Now()
 		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route protocol.Route) protocol.Operation {

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -107,7 +106,7 @@ func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.Sl
 // selectFeedSources keeps the previous choice while that is among sources, because a new one starts over.
 func (r *Recovery) selectFeedSources(p *protocol.Partition, sources protocol.SlotSet) {
 	c := &r.catchUp
-	needsAll := r.host.GetClusterVersion() < format.Version3
+	needsAll := false
 	for slot := range sources.All() {
 		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every witness")
 	}
@@ -256,12 +255,9 @@ func (r *Recovery) adoptEntries(p *protocol.Partition, replies *scanReplies, dea
 					ballots[entry.Key] = local.Consensus
 				}
 				// A record with only other indexes may be complete for another slot, and no later catch-up examines it again.
-				switch id = local.State.ID; {
-				case !local.LacksFragment(p.Slot) || !local.Complete && local.GetHeld(id.Version.ID) == 0:
-				case r.host.GetClusterVersion() >= format.Version2:
+				id = local.State.ID
+				if local.LacksFragment(p.Slot) && (local.Complete || local.GetHeld(id.Version.ID) != 0) {
 					changes = append(changes, Change{entry.Key, protocol.Mutation{Kind: protocol.MutationReopen, Home: p.Slot}})
-				case local.Complete:
-					requests = append(requests, r.newConfirm(p, entry.Key, &id, true, deadline))
 				}
 			}
 			if entry.Consensus != nil {

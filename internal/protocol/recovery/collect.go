@@ -3,7 +3,6 @@ package recovery
 import (
 	"slices"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -17,7 +16,7 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 		return nil
 	}
 	records, more, err := r.host.ListReclaimable(0, highest, protocol.MaxScanEntries)
-	if r.host.GetClusterVersion() >= format.Version2 && !mutation.IsDisabled("tombstones are reclaimed only below the reclaim floor") {
+	if !mutation.IsDisabled("tombstones are reclaimed only below the reclaim floor") {
 		records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.GetReclaimTimestamp().Compare(p.Floors.Reclaim) > 0 })
 	}
 	if err != nil || len(records) == 0 {

@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -15,8 +14,7 @@ import (
 func (r *Recovery) mayRebuildDirectly(record *protocol.Record) bool {
 	return record.State.IsLive() && record.State.Marker.AllowsCopy() && len(record.Fragments) == 0 &&
 		record.Confirmed == record.State.ID && record.Abstention == protocol.ReplicaVoter &&
-		r.repair.peers.ready.Count() > protocol.DataFragmentCount && len(r.repair.peers.formerHolders) == 0 &&
-		r.host.GetClusterVersion() >= format.Version2
+		r.repair.peers.ready.Count() > protocol.DataFragmentCount && len(r.repair.peers.formerHolders) == 0
 }
 
 // rebuildDirectly returns the records that still need repairKeys in this pass.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -65,7 +64,7 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 	if p.Slot == r.getFirstSlot() {
 		age = r.timing.ReclaimAge * 2 / 3
 	}
-	if r.host.Now().Uptime < s.nextStep || p.Assignment.Joining != 0 || r.host.GetClusterVersion() < format.Version2 {
+	if r.host.Now().Uptime < s.nextStep || p.Assignment.Joining != 0 {
 		return nil
 	}
 	if more, err := r.listReclaimTimestamps(age); more || err != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -75,9 +74,6 @@ func (r *Recovery) queryRecords(p *protocol.Partition, peers peerSet, records []
 // settled on that state answers from memory.
 func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []string, known []*protocol.State, changes *slotChanges) (*inventoryQuery, error) {
 	s, start := &inventoryQuery{keys: keys}, r.host.Now().Uptime
-	if r.host.GetClusterVersion() < format.Version3 {
-		known = nil
-	}
 	knownIDs := make([]protocol.StateID, len(known))
 	for i, state := range known {
 		knownIDs[i] = state.ID

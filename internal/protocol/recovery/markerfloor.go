@@ -3,7 +3,6 @@ package recovery
 import (
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -26,7 +25,7 @@ type markerCheck struct {
 func (r *Recovery) raiseMarkerFloor(p *protocol.Partition, timestamp protocol.DataTimestamp) error {
 	c := &r.repair.markers
 	if c.pending == 0 || c.epoch != p.Assignment.Epoch {
-		if !p.CanRaiseMarkerFloor(timestamp) || r.host.Now().Uptime < c.nextStart || r.host.GetClusterVersion() < format.Version3 {
+		if !p.CanRaiseMarkerFloor(timestamp) || r.host.Now().Uptime < c.nextStart {
 			return nil
 		}
 		if err := r.beginMarkerCheck(p); err != nil || c.pending == 0 {

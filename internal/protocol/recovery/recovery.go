@@ -7,7 +7,6 @@ import (
 	"errors"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -104,6 +103,8 @@ func (r *Recovery) Step() Progress {
 	}
 	var err error
 	switch {
+	case !r.host.GetClusterVersion().IsOperational():
+		r.progress.Wait = r.timing.GetRecoveryInterval()
 	case p == nil || !p.IsHolder && r.isFrozen(p):
 		r.progress.Idle = true
 	case !p.IsHolder && hasMove:
@@ -136,10 +137,10 @@ func (r *Recovery) Step() Progress {
 }
 
 // isFrozen reports whether a server without a slot must leave its records as they are. The holder may yet
-// inherit those of a predecessor, and at version 1 the cluster may return to a release without former holders.
+// inherit those of a predecessor.
 func (r *Recovery) isFrozen(p *protocol.Partition) bool {
 	_, isPredecessor := p.Assignment.FindPredecessor(r.host.GetNodeID())
-	return isPredecessor && !mutation.IsDisabled("a predecessor changes no record") || r.host.GetClusterVersion() < format.Version2
+	return isPredecessor && !mutation.IsDisabled("a predecessor changes no record")
 }
 
 func (r *Recovery) continueAsVoter(p *protocol.Partition) error {

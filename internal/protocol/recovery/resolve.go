@@ -3,7 +3,6 @@ package recovery
 import (
 	"slices"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -93,9 +92,9 @@ func (r *Recovery) appendForget(changes []Change, key string, state *protocol.St
 }
 
 // newMarkerRemoval leaves the fragments to their own evidence, because a write-back of another server's marker may be
-// counting them. Version 1 has no record for that.
+// counting them.
 func (r *Recovery) newMarkerRemoval(key string, state *protocol.State) Change {
-	return Change{key, protocol.Mutation{Kind: protocol.MutationForget, State: *state, KeepsFragments: r.host.GetClusterVersion() >= format.Version2}}
+	return Change{key, protocol.Mutation{Kind: protocol.MutationForget, State: *state, KeepsFragments: true}}
 }
 
 // applyAbstentions applies changes. If one removes a marker, no abstention ends before the settle time.

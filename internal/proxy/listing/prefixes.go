@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc/wire"
@@ -41,7 +40,7 @@ func (l *Lister) expectsLargePrefixes(ctx context.Context, keys protocol.KeyRang
 // shortens the result.
 func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, limit int) (examples []example) {
 	clusterMap := l.cluster.GetMap()
-	if keys.Delimiter == "" || len(clusterMap.Nodes) < minServersForSample || clusterMap.ClusterVersion < format.Version2 {
+	if keys.Delimiter == "" || len(clusterMap.Nodes) < minServersForSample {
 		return nil
 	}
 	r := l.newRound(keys)

@@ -114,9 +114,6 @@ func TestBucketTags(t *testing.T) {
 	requireTags(tags[:50])
 	f.requireStatus(204, f.sendSigned("DELETE", "/tagged?tagging", ""))
 	f.requireError(404, "NoSuchTagSet", f.sendSigned("GET", "/tagged?tagging", ""))
-
-	f.catalog.IsUpgradePending.Store(true)
-	requireCode(t, "NotImplemented", putTags(tags[:1]))
 }
 
 func TestDeleteObjectsAuthorizesEachKey(t *testing.T) {

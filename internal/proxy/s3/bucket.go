@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
@@ -30,9 +29,7 @@ func (s *Server) createBucket(r *request) error {
 		return err
 	}
 	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.hasPublicReadHeader(), Tags: tags}
-	if s.config.Catalog.GetClusterVersion() >= format.Version2 {
-		bucket.ID = rand.Text()[:bucketIDLength]
-	}
+	bucket.ID = rand.Text()[:bucketIDLength]
 	if err := s.ensureBucket(r.newChangeContext(), r.accessKey, bucket); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/catalogtest"
 	"ecstore/internal/proxy/s3"
@@ -57,17 +56,6 @@ func TestBucketChangeChecksItsClientInTheCatalog(t *testing.T) {
 		require.Len(t, buckets, 1, test)
 		require.Empty(t, buckets[0].Policy+buckets[0].DeletionToken, test)
 	}
-}
-
-type version1Catalog struct{ catalog.Catalog }
-
-func (version1Catalog) GetClusterVersion() format.Version { return format.Version1 }
-
-func TestPolicyThatVersion1CannotParseAwaitsTheUpgrade(t *testing.T) {
-	f := newFixture(t, func(config *s3.Config) { config.Catalog = version1Catalog{config.Catalog} })
-	f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles?policy", attributesPolicy))
-	f = newFixture(t)
-	f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", attributesPolicy))
 }
 
 // markForDeletion returns the bucket "tiles" with a pending deletion.

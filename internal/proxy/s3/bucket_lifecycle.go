@@ -3,7 +3,6 @@ package s3
 import (
 	"net/http"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/policy"
@@ -18,9 +17,6 @@ const (
 )
 
 func (s *Server) putBucketLifecycle(r *request) error {
-	if err := s.config.Catalog.GetClusterVersion().Require(format.Version2, "a lifecycle configuration"); err != nil {
-		return s3err.NotImplemented.Errorf("%v", err)
-	}
 	if value := r.Headers.Get(transitionSizeHeader); value != "" && value != defaultTransitionSize {
 		return s3err.NotImplemented.Errorf("header %s with value %.64q is not supported", transitionSizeHeader, value)
 	}

@@ -44,9 +44,6 @@ func TestLifecycleConfiguration(t *testing.T) {
 	requireNoRules := func() {
 		f.requireError(404, "NoSuchLifecycleConfiguration", f.sendSigned("GET", "/tiles?lifecycle", ""))
 	}
-	f.catalog.IsUpgradePending.Store(true)
-	requireCode(t, "NotImplemented", f.putLifecycle(f.client, rules...))
-	f.catalog.IsUpgradePending.Store(false)
 	scopedKey := catalog.AccessKey{ID: "scoped", Secret: "secret", Buckets: []string{*bucket}}
 	f.catalog.PutAccessKey(scopedKey)
 	requireCode(t, "AccessDenied", f.putLifecycle(f.newClient(scopedKey), rules...))

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"weak"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/cors"
@@ -88,15 +87,8 @@ func (s *Server) putBucketPolicy(r *request) error {
 	if err != nil {
 		return err
 	}
-	parsed, err := policy.Parse(r.bucketName, string(body))
-	if err != nil {
+	if _, err := policy.Parse(r.bucketName, string(body)); err != nil {
 		return err
-	}
-	// A proxy of version 1 would discard the whole policy.
-	if parsed.Names(policy.GetObjectAttributes | policy.GetObjectVersionAttributes) {
-		if err := s.config.Catalog.GetClusterVersion().Require(format.Version2, "a policy with the attributes of objects"); err != nil {
-			return err
-		}
 	}
 	return s.updateBucketAccess(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
 }

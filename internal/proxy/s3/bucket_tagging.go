@@ -3,7 +3,6 @@ package s3
 import (
 	"net/http"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/s3err"
@@ -14,9 +13,6 @@ func (s *Server) encodeBucketTags(set *metadata.TagSet) (string, error) {
 	tags, err := metadata.EncodeBucketTags(set)
 	if err != nil || tags == "" {
 		return "", err
-	}
-	if err := s.config.Catalog.GetClusterVersion().Require(format.Version2, "tagging a bucket"); err != nil {
-		return "", s3err.NotImplemented.Errorf("%v", err)
 	}
 	return tags, nil
 }

@@ -8,7 +8,6 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3/metadata"
@@ -18,25 +17,21 @@ import (
 
 func getTimeNextYear() time.Time { return time.Now().AddDate(1, 0, 0) }
 
-func setClusterVersion(cluster *storagetest.Cluster, version format.Version) {
-	clusterMap := cluster.GetMap().Clone()
-	clusterMap.ClusterVersion = version
-	cluster.SetMap(clusterMap)
-}
-
-// At cluster version 1 the first write gets a timestamp of next year, which the overwrite must exceed.
+// If the servers' clocks are fast too, the first write gets a timestamp of next year, which the overwrite must exceed.
 func TestFastClockLeavesNoFutureDate(t *testing.T) {
 	t.Parallel()
-	for _, version := range []format.Version{format.Version1, format.Version2} {
+	for _, hasFastServers := range []bool{true, false} {
 		cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 		f := newClusterFixture(t, cluster, time.Now)
-		setClusterVersion(cluster, version)
+		if hasFastServers {
+			cluster.WallClock.Store(new(getTimeNextYear))
+		}
 		_, err := newProxy(cluster, getTimeNextYear).Put(object.PutRequest{
 			Key: "tiles/a", Body: strings.NewReader(""), Headers: metadata.Headers{LastModified: getTimeNextYear()}.Encode(), DateHeaders: metadata.DateHeaders,
 			Finish: func(uint64) (string, error) { return new(metadata.Attributes).Encode(), nil },
 		})
 		require.NoError(t, err)
-		setClusterVersion(cluster, format.Version2)
+		cluster.WallClock.Store(new(time.Now))
 		requireCurrentDate := func() {
 			page, err := f.client.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: bucket})
 			require.NoError(t, err)
@@ -44,7 +39,7 @@ func TestFastClockLeavesNoFutureDate(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, *head.LastModified, *page.Contents[0].LastModified)
 		}
-		if version == format.Version2 {
+		if !hasFastServers {
 			requireCurrentDate()
 		}
 		oldDate := f.requireStatus(200, f.sendSigned("HEAD", "/tiles/a", "")).Header.Get("Last-Modified")
@@ -61,15 +56,12 @@ func TestFastClockExpiresNoUpload(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	f := newClusterFixture(t, cluster, time.Now)
 	f.createUpload("a", "", "").putPart(1, []byte("data"))
-	requireDeletions := func(expectedCount int, expectedError error) {
+	requireDeletions := func(expectedCount int) {
 		deletedCount, err := multipart.CollectUploads(t.Context(), newProxy(cluster, getTimeNextYear), &multipart.Expiry{Catalog: f.catalog, Default: multipart.DefaultExpiry})
-		require.ErrorIs(t, err, expectedError)
+		require.NoError(t, err)
 		require.Equal(t, expectedCount, deletedCount)
 	}
-	requireDeletions(0, nil)
-	setClusterVersion(cluster, format.Version1)
-	requireDeletions(0, format.ErrUpgradePending)
-	setClusterVersion(cluster, format.Version2)
+	requireDeletions(0)
 	cluster.WallClock.Store(new(getTimeNextYear))
-	requireDeletions(2, nil)
+	requireDeletions(2)
 }

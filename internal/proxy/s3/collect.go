@@ -23,6 +23,9 @@ func RunCollector(ctx context.Context, store object.Store, expiry *multipart.Exp
 			return
 		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
 		}
+		if !store.GetClusterVersion().IsOperational() {
+			continue
+		}
 		uploadKeyCount, uploadError := multipart.CollectUploads(ctx, store, expiry)
 		orphanCount, orphanError := CollectOrphans(ctx, store, expiry.Catalog)
 		if err := errors.Join(uploadError, orphanError); err != nil && ctx.Err() == nil {

@@ -43,12 +43,12 @@ func TestUploadsEndOnlyWithASuccessfulDeleteBucket(t *testing.T) {
 	require.NoError(t, err)
 	f.requireContent("layer", []byte("data"))
 
-	f.catalog.IsUpgradePending.Store(true) // The next bucket then has the same key prefix.
 	f.createUpload("layer", "", "")
 	for _, target := range []string{"/tiles/layer", "/tiles/key", "/tiles"} {
 		f.requireStatus(http.StatusNoContent, f.sendSigned("DELETE", target, ""))
 	}
-	f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/tiles", ""))
+	// A bucket without an ID has the key prefix of the deleted one, so it would list a remaining upload.
+	require.NoError(t, f.catalog.CreateBucket(t.Context(), catalog.Bucket{Name: *bucket}))
 	require.NotContains(t, f.requireStatus(http.StatusOK, f.sendSigned("GET", "/tiles?uploads", "")).body, "<Key>")
 }
 
@@ -120,22 +120,19 @@ func TestCanceledDeletionStopsNoWriteWithoutTheControlPlane(t *testing.T) {
 }
 
 func TestPutDoesNotReachTheNextBucketOfItsName(t *testing.T) {
-	for _, isUpgradePending := range []bool{false, true} {
-		f := newFixture(t)
-		f.catalog.IsUpgradePending.Store(isUpgradePending)
-		statuses := make(chan []int, 1)
-		f.interceptCalls("Put", func() error {
-			f.injectError("", nil)
-			statuses <- []int{f.sendSigned("DELETE", "/tiles", "").StatusCode, f.sendSigned("PUT", "/tiles", "").StatusCode}
-			return nil
-		})
-		f.requireError(http.StatusNotFound, "NoSuchBucket", f.sendSigned("PUT", "/tiles/key", "data"))
-		require.Equal(t, []int{http.StatusNoContent, http.StatusOK}, <-statuses)
-		f.requireError(http.StatusNotFound, "NoSuchKey", f.sendSigned("GET", "/tiles/key", ""))
-		created, err := f.catalog.GetBucket(t.Context(), *bucket)
-		require.NoError(t, err)
-		require.Equal(t, isUpgradePending, created.ID == "")
-	}
+	f := newFixture(t)
+	statuses := make(chan []int, 1)
+	f.interceptCalls("Put", func() error {
+		f.injectError("", nil)
+		statuses <- []int{f.sendSigned("DELETE", "/tiles", "").StatusCode, f.sendSigned("PUT", "/tiles", "").StatusCode}
+		return nil
+	})
+	f.requireError(http.StatusNotFound, "NoSuchBucket", f.sendSigned("PUT", "/tiles/key", "data"))
+	require.Equal(t, []int{http.StatusNoContent, http.StatusOK}, <-statuses)
+	f.requireError(http.StatusNotFound, "NoSuchKey", f.sendSigned("GET", "/tiles/key", ""))
+	created, err := f.catalog.GetBucket(t.Context(), *bucket)
+	require.NoError(t, err)
+	require.NotEmpty(t, created.ID)
 }
 
 // A PUT that commits after the last listing of a deletion fails, and leaves its object to CollectOrphans. The first bucket has no ID.

@@ -46,7 +46,7 @@ func classifyError(err error) *s3err.Error {
 	case errors.Is(err, object.ErrPreconditionFailed):
 		return errPreconditionFailed
 	case errors.Is(err, format.ErrUpgradePending):
-		return &s3err.Error{Code: s3err.NotImplemented, Message: "the request is not supported until every process of the cluster has been upgraded"}
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: err.Error()}
 	case errors.Is(err, object.ErrAbandoned):
 		return &s3err.Error{Code: s3err.RequestTimeout, Message: "the client closed its side of the connection, so the change was not made"}
 	case errors.Is(err, httpserver.ErrClientWrite):

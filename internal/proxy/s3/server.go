@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
@@ -104,8 +105,13 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
-// CheckReady fails while the server refuses new connections.
-func (s *Server) CheckReady() error { return s.http.CheckReady() }
+// CheckReady fails while the server refuses new connections or all requests.
+func (s *Server) CheckReady() error { return cmp.Or(s.http.CheckReady(), s.checkClusterVersion()) }
+
+// checkClusterVersion fails while the cluster only converts its data and raises its version.
+func (s *Server) checkClusterVersion() error {
+	return s.config.Store.GetClusterVersion().Require(format.MinOperational, "serving requests")
+}
 
 // Shutdown waits for the requests in progress, and closes their connections when ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
@@ -138,6 +144,9 @@ func (s *Server) dispatch(r *request) error {
 		return err
 	}
 	routeError := r.selectOperation()
+	if err := s.checkClusterVersion(); err != nil {
+		return err
+	}
 	// The CORS headers are added before any refusal, so that a browser can show it. A missing
 	// bucket is reported only after the signature check.
 	var bucketError error

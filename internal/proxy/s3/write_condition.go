@@ -3,7 +3,6 @@ package s3
 import (
 	"strings"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
@@ -75,5 +74,5 @@ func (s *Server) admitCondition(r *request, key string) error {
 	if !s.isAllowed(r.accessKey, r.bucket, policy.GetObject, key) || !s.isAllowed(r.accessKey, r.bucket, policy.ListBucket, key) {
 		return errAccessDenied
 	}
-	return s.config.Store.GetClusterVersion().Require(format.Version2, "a conditional write")
+	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -225,23 +224,6 @@ func TestConditionShowsNothingToACallerWithoutAccess(t *testing.T) {
 	f.setScopes("tiles/own/")
 	f.requireError(404, "NoSuchKey", f.sendSigned("PUT", "/tiles/own/a", "x", "If-Match: *"))
 	f.requireStatus(200, f.sendSigned("PUT", "/tiles/own/a", "x", "If-None-Match: *"))
-}
-
-type version1Store struct{ object.Store }
-
-func (version1Store) GetClusterVersion() format.Version { return format.Version1 }
-
-func TestConditionsAreRefusedAtClusterVersion1(t *testing.T) {
-	f := newFixture(t, func(config *s3.Config) { config.Store = version1Store{config.Store} })
-	f.putObject("a", []byte("tile"))
-	for _, write := range conditionalWrites {
-		requireCode(t, "NotImplemented", write(f, "a", "x", anyETag, nil))
-		requireCode(t, "NotImplemented", write(f, "b", "x", nil, anyETag))
-	}
-	require.Contains(t, f.requireStatus(501, f.sendSigned("DELETE", "/tiles/a", "", "If-Match: *")).body, "upgraded")
-	require.Contains(t, f.sendSigned("POST", "/tiles?delete", "<Delete><Object><Key>a</Key><ETag>*</ETag></Object></Delete>").body, "<Code>NotImplemented</Code>")
-	f.requireContent("a", []byte("tile"))
-	f.requireStatus(404, f.sendSigned("GET", "/tiles/b", ""))
 }
 
 func TestUndecidedWriteNamesItsCause(t *testing.T) {

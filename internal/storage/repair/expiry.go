@@ -54,13 +54,15 @@ func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, en
 }
 
 func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.Operation) error {
+	if err := c.Control.GetMap().ClusterVersion.Require(format.MinOperational, "expiry"); err != nil {
+		return err
+	}
 	run := new(coordinator.Run)
 	return run.Execute(build(run.Prepare(c.cluster, key, rpc.LaneRepair, coordinator.PurposeUpdate)))
 }
 
-// GetOrigin relies on cluster version 2, without which no bucket has rules.
 func (c expiryCluster) GetOrigin() protocol.Origin {
-	return protocol.Origin{UsesServerClocks: true, UsesFormat3: c.Control.GetMap().ClusterVersion >= format.Version3, UsesFormat4: c.Control.GetMap().ClusterVersion >= format.Version4}
+	return protocol.Origin{UsesFormat4: c.Control.GetMap().ClusterVersion >= format.Version4}
 }
 
 func (expiryCluster) GenerateNonce() uint64 { return mathrand.Uint64() }

@@ -176,7 +176,7 @@ func (s *Service) followControl(changes <-chan struct{}, isAdopted bool) {
 		s.scheduler.SetRate(s.Control.GetSettings().RepairBytesPerSecond)
 		signal(s.scrubDue)
 		// Each start of any server is a change too, and adoptMap passes over all partitions of the cluster.
-		if !isAdopted || s.adoptedMap != s.Control.GetMap() || s.adoptedFormat != s.store.GetFormat() {
+		if !isAdopted || s.adoptedMap != s.Control.GetMap() {
 			isAdopted = s.adoptMap()
 		}
 	}
@@ -186,7 +186,7 @@ func (s *Service) followControl(changes <-chan struct{}, isAdopted bool) {
 // that ends must not look cancelled while the server does not yet know that it holds the slot.
 func (s *Service) adoptMap() (isAdopted bool) {
 	clusterMap := s.Control.GetMap()
-	s.adoptedMap, s.adoptedFormat = clusterMap, s.store.GetFormat()
+	s.adoptedMap = clusterMap
 	moves := findMoves(clusterMap, s.Node)
 	var writes errgroup.Group
 	writes.SetLimit(maxPartitionWrites)
@@ -198,8 +198,6 @@ func (s *Service) adoptMap() (isAdopted bool) {
 		hasKeys := s.store.GetPartitionStats(id).KeyCount > 0
 		if _, isDestination := moves[id]; (view != nil || isHolder || isDestination || hasKeys) && view.Adopt(s.Node, assignment) != view {
 			writes.Go(func() error { return s.adoptAssignment(id, assignment) })
-		} else if view != nil && !view.IsHolder && hasKeys {
-			s.getWorker(id).wake() // Its drop may have waited for the cluster version.
 		}
 	}
 	if err := writes.Wait(); err != nil {

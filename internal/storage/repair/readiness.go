@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
@@ -39,13 +38,10 @@ func (c *readinessCache) getSample(node protocol.NodeID) (_ *protocol.Readiness,
 	return sample.Readiness, time.Since(sample.sampled)
 }
 
-// getOwnReadiness returns nil while a peer may be unable to decode it, and while the store refuses writes. The server then
+// getOwnReadiness returns nil while the store refuses writes. The server then
 // lacks keys although it votes, so FindOwnedPartitions must leave it no share.
 func (w *worker) getOwnReadiness() *protocol.Readiness {
 	s := w.service
-	if w.GetClusterVersion() < format.Version2 {
-		return nil
-	}
 	if readiness, age := s.readiness.getSample(s.Node); age < s.Timing.GetRecoveryInterval()/4 {
 		return readiness
 	}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
@@ -40,11 +39,9 @@ func (w *worker) runRebuilds(ctx context.Context, assignment *protocol.Assignmen
 		r := &rebuilder{ctx: ctx, worker: w, Rebuild: &rebuilds[i], assignment: assignment, layout: erasure.NewLayout(rebuilds[i].State.Marker)}
 		rebuilders = append(rebuilders, r)
 	}
-	if w.GetClusterVersion() >= format.Version2 {
-		for pending := slices.Clone(rebuilders); len(pending) > 0; {
-			w.runBatches(groupBatches(pending), true)
-			pending = slices.DeleteFunc(pending, func(r *rebuilder) bool { return !r.advanceCopySource() })
-		}
+	for pending := slices.Clone(rebuilders); len(pending) > 0; {
+		w.runBatches(groupBatches(pending), true)
+		pending = slices.DeleteFunc(pending, func(r *rebuilder) bool { return !r.advanceCopySource() })
 	}
 	for _, r := range rebuilders {
 		if r.AssumesSources && !r.hasEnded() {

@@ -26,7 +26,11 @@ import (
 
 // composeObject stores key as the concatenation of parts with the given sizes.
 func (c *testCluster) composeObject(key string, sizes ...int) {
-	request := object.ComposeRequest{Key: key}
+	request := object.ComposeRequest{Key: key, RecordKey: object.FormatUploadKey(key, "")}
+	c.retry(func() error {
+		_, err := c.tryPut(request.RecordKey, nil, object.PartIdentity{})
+		return err
+	})
 	var whole []byte
 	for index, size := range sizes {
 		partKey, data := object.FormatPartKey(key, string(rune('a'+index))), c.generateBytes(size)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/placement"
@@ -82,9 +81,8 @@ type Service struct {
 	peerAssignments []atomic.Pointer[protocol.Assignment]
 	// moves holds the slots that the map plans to move to this server.
 	moves atomic.Pointer[map[protocol.PartitionID]protocol.Slot]
-	// adoptedMap and adoptedFormat are the inputs of the latest adoptMap.
-	adoptedMap    *placement.Map
-	adoptedFormat format.Version
+	// adoptedMap is the input of the latest adoptMap.
+	adoptedMap *placement.Map
 	// cursors holds the durable positions of the peers.
 	cursors atomic.Pointer[map[protocol.NodeID]protocol.Position]
 

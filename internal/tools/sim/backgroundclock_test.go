@@ -24,7 +24,7 @@ func measureRoundError(t *testing.T, skew time.Duration, injectFault func(s *scr
 	for _, source := range []string{"expiry", "repair"} {
 		t.Run(source, func(t *testing.T) {
 			runScript(t, func(s *script) {
-				if s.enableReservations(); source == "repair" {
+				if source == "repair" {
 					s.abandonProposal(requestDelete, s.v1, allSlots, 0)
 				}
 				s.wait(2 * time.Minute) // A round exceeds the key's timestamps, which would otherwise hide a time that is too early.

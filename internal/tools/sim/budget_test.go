@@ -102,7 +102,7 @@ func TestPostponedReplyTimeoutLeavesTimeForCommit(t *testing.T) {
 		s.restart(allSlots)
 		s.requireData(s.v1)
 		s.hold(s.via(1, repliesFrom(only(13))))
-		s.setLag(allSlots, 205*time.Millisecond)
+		s.setLag(allSlots, 102*time.Millisecond) // The reservation and the commit take one round trip each.
 		deletion := s.newRequest(requestDelete, s.key)
 		s.proxies[1].startRequest(deletion)
 		s.proxies[1].pause(4500 * time.Millisecond)

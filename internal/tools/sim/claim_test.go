@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -88,16 +87,6 @@ func TestUploadStaysOpenAfterAnUnconditionalCompletionIsAbandoned(t *testing.T) 
 	})
 }
 
-func TestCompletionAtClusterVersion2CommitsWithoutItsClient(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
-		u.upgradedAt = math.MaxInt64
-		attempt, links := s.holdClaimedWrite()
-		attempt.disconnectsAt = s.now
-		links.release()
-		s.requireData(u.write)
-	})
-}
-
 //mutation:requires a failed release is reported
 func TestFailedConditionIsNotReportedWithoutTheRelease(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
@@ -125,10 +114,10 @@ func TestAbortSucceedsBesideACompletionThatLoses(t *testing.T) {
 
 //mutation:requires a resolution removes the attempts that had no effect
 func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
-	for _, upgradedAt := range []time.Duration{0, math.MaxInt64} {
+	for _, isFormat2 := range []bool{false, true} {
 		for _, isConditional := range []bool{false, true} {
 			runUploadScript(t, func(s *script, u *upload) {
-				if u.upgradedAt = upgradedAt; isConditional {
+				if isConditional {
 					prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
 					s.beginCreatingCompletion()
 					s.crashProxy(0)
@@ -136,7 +125,9 @@ func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
 				} else {
 					s.decideWithoutCommit()
 				}
-				u.upgradedAt = min(u.upgradedAt, s.now)
+				if isFormat2 {
+					s.storeClaimInFormat2()
+				}
 				s.enableRepair()
 				attempt, write := s.beginCompletionIf(1, nil)
 				s.requireOutcome(attempt, outcomeSuccess)
@@ -465,6 +456,7 @@ func TestRepeatedConditionalCompletionFencesAFailedChange(t *testing.T) {
 		lost.discard()
 		ownCommits := s.hold(s.via(1, ofKey(s.key, commitsTo(span(0, 9)))))
 		_, write := s.beginCompletionIf(1, base)
+		s.wait(minReservationWait)
 		s.crashProxy(1)
 		ownCommits.discard()
 		lateCommits.release()
@@ -494,7 +486,6 @@ func TestOverwriteAfterAConcurrentResolutionLeavesTheUploadOpen(t *testing.T) {
 
 func TestEveryAttemptOfACompletionReservesItsPosition(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		s.clients.usesReservations = true
 		for range 2 {
 			reservations := s.hold(ofKey(s.key, requestsTo(protocol.RequestReserve, span(0, 4))))
 			s.sendRequest(0, u.newCompletion(false))

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -16,19 +15,15 @@ type clientConfig struct {
 	conditionalRate, tagConditionRate float64
 	// timeoutRate is the share of clients that disconnect after a random time.
 	timeoutRate float64
-	// usesServerClocks is false at cluster version 1.
-	usesServerClocks bool
-	// usesReservations is true from cluster version 3. clockStepRate is then the share of requests before which all
-	// servers' wall clocks are set to another time.
-	usesReservations bool
-	clockStepRate    float64
+	// clockStepRate is the share of requests before which all servers' wall clocks are set to another time.
+	clockStepRate float64
 }
 
 // drawClientConfig also gives config the keys and the requests that the result needs.
 func drawClientConfig(random *rand.Rand, config *config) clientConfig {
 	clients := clientConfig{
 		uploadRate: drawOne(random, 0, 0, 0, 0, 0.3), selfCopyRate: drawOne(random, 0, 0.5, 1),
-		timeoutRate: drawOne(random, 0, 0, 0.2), usesServerClocks: random.IntN(3) > 0,
+		timeoutRate: drawOne(random, 0, 0, 0.2), clockStepRate: drawOne(random, 0, 0.2, 0.2),
 		conditionalRate: drawOne(random, 0, 0, 0.3, 0.7, 1), tagConditionRate: drawOne(random, 0, 0.3, 1),
 	}
 	if clients.uploadRate > 0 {
@@ -40,7 +35,8 @@ func drawClientConfig(random *rand.Rand, config *config) clientConfig {
 func (c *cluster) configureClients(clients clientConfig) {
 	if c.clients = clients; clients.uploadRate > 0 {
 		c.upload = c.newUpload()
-		c.upload.upgradedAt = drawOne(c.random, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute), math.MaxInt64)
+		// This draw has no use, but the pinned seeds of seeds_test.go depend on it.
+		drawOne(c.random, 0, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute))
 		c.upload.writeDelay = drawOne(c.random, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute))
 	}
 	c.drawServerClocks()
@@ -60,7 +56,7 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 		r = c.drawSimpleRequest(drawOne(c.random, c.keys...))
 	}
 	if r.kind == requestUpdateHeaders && c.drawChance(c.clients.selfCopyRate) {
-		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5)).usesFormat3 = r.id%2 == 0
+		r.makeSelfCopy(c.drawChance(0.7), c.drawChance(0.5))
 	}
 	isSimpleChange := r.kind <= requestDelete && r.procedure == nil && !r.isPart && (c.upload == nil || r.key == c.upload.objectKey)
 	if isSimpleChange && c.drawChance(c.clients.conditionalRate) {
@@ -69,7 +65,7 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 	if c.drawChance(c.clients.timeoutRate) {
 		r.disconnectsAt = c.now + c.drawScale(time.Millisecond, 4*time.Second)
 		// These take no random number, which would change the schedule of every seed.
-		r.losesFIN, r.probeDelay = c.clients.usesReservations && r.disconnectsAt%2 == 0, r.disconnectsAt%(100*time.Millisecond)
+		r.losesFIN, r.probeDelay = r.disconnectsAt%2 == 0, r.disconnectsAt%(100*time.Millisecond)
 	}
 	return r
 }

@@ -47,8 +47,6 @@ type cluster struct {
 	slotEpochs [protocol.SlotCount]protocol.Epoch
 
 	tasks, idleTasks []*task
-	// omitsDecisions makes the proposers act as at cluster version 2.
-	omitsDecisions bool
 	// isHealing says that no further fault may begin.
 	isHealing bool
 	// isRepairDisabled stops the background work of voters. Catch-up continues.

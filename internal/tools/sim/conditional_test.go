@@ -94,7 +94,7 @@ func TestConditionalChangesWithFourServersDown(t *testing.T) {
 //mutation:requires a successor sorts directly after its base
 func TestPutIsAcknowledgedBetweenCheckAndCommit(t *testing.T) {
 	runScript(t, func(s *script) {
-		commits, accepts := s.hold(s.via(1, commitsTo(allSlots))), s.hold(acceptsTo(allSlots))
+		commits, accepts := s.hold(s.via(1, reservationsTo(allSlots))), s.hold(acceptsTo(allSlots))
 		put, swap := s.begin(1, requestPut), s.beginIf(0, requestPut, s.v1)
 		commits.release()
 		s.requireOutcome(put, outcomeSuccess)
@@ -252,6 +252,7 @@ func TestFailedPutIsWrittenBackDuringCreate(t *testing.T) {
 		s.hold(s.via(1, readsTo(only(0))), s.via(1, preparesTo(only(0))))
 		accepts := s.hold(acceptsTo(allSlots))
 		create := s.beginIf(1, requestPut, nil)
+		s.waitUntil("the proposal is sent", func() bool { return len(accepts.held) > 0 })
 		writeBacks.discard()
 		s.forEachHolder(allSlots, func(holder *server) {
 			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationCommit, State: s.getHolder(0).records[0].State})
@@ -285,29 +286,6 @@ func TestAbortOutbidsCompletion(t *testing.T) {
 	})
 }
 
-//mutation:requires an outbid proposal is not committed below a newer version
-func TestPutReplacesTheBaseOfAnOutbidProposal(t *testing.T) {
-	for _, hasWinner := range []bool{false, true} {
-		runScript(t, func(s *script) {
-			s.omitsDecisions = true
-			accepts := s.hold(s.via(0, acceptsTo(allSlots)))
-			outbid := s.beginIf(0, requestPut, s.v1)
-			if !hasWinner {
-				s.hold(s.via(1, acceptsTo(allSlots)))
-			}
-			s.beginIf(1, requestPut, s.v1)
-			put := s.change(1, requestPut)
-			accepts.release()
-			if hasWinner {
-				require.ErrorIs(s.t, s.requireOutcome(outbid, outcomeRefused).err, protocol.ErrUndecided)
-			} else {
-				s.requireOutcome(outbid, outcomeSuccess)
-			}
-			s.requireData(put)
-		})
-	}
-}
-
 // The winner's commit is not confirmed yet, so the survey finds neither the fragments nor a reason for their absence.
 func TestLoserDiscardsItsFragmentsDuringAnotherSurvey(t *testing.T) {
 	runScript(t, func(s *script) {
@@ -332,7 +310,7 @@ func TestTagUpdateBetweenCheckAndCommitOfExpiry(t *testing.T) {
 			held.release()
 			if isChosen {
 				s.requireOutcome(expiry, outcomeSuccess)
-				s.requireOutcome(update, outcomeRefused)
+				s.requireOutcome(update, outcomeNotFound)
 				s.requireNotFound()
 			} else {
 				s.requireOutcome(expiry, outcomeMismatch)

@@ -45,9 +45,9 @@ type config struct {
 	streamsFragments bool
 	// version1ServerCount servers verify, as voters, only for a probe. So do all servers for large fragments.
 	version1ServerCount int
-	// usesFormat2 enables digests and whole copies. A server has the record in memory for cachedRecordRate of the
+	// usesFastReads enables digests and whole copies. A server has the record in memory for cachedRecordRate of the
 	// reads, and no space for copyRefusalRate of the copies. noCopyHintRate of the reads expect no copy.
-	usesFormat2                                       bool
+	usesFastReads                                     bool
 	cachedRecordRate, copyRefusalRate, noCopyHintRate float64
 	// partRate is the share of PUTs that are multipart parts.
 	partRate float64
@@ -114,7 +114,7 @@ func drawConfig(random *rand.Rand) config {
 		version1ServerCount: drawOne(random, 0, 0, 0, protocol.SlotCount/2, maxServerCount),
 		partRate:            drawOne(random, 0, 0, 0.1, 0.5),
 
-		usesFormat2:      random.IntN(4) > 0,
+		usesFastReads:    random.IntN(4) > 0,
 		cachedRecordRate: drawOne(random, 0, 0, 0.5),
 		copyRefusalRate:  drawOne(random, 0, 0, 0.5),
 		noCopyHintRate:   drawOne(random, 0, 0, 0.5),

@@ -13,7 +13,6 @@ import (
 // runContentionScript runs body with reservations, and with a hedge delay above a round trip with lag.
 func runContentionScript(t *testing.T, lag time.Duration, body func(s *script)) {
 	runConfiguredScript(t, func(c *config) { c.hedgeDelay += 2 * lag }, func(s *script) {
-		s.enableReservations()
 		s.v1 = s.put()
 		s.setLag(allSlots, lag)
 		body(s)

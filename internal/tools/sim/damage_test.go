@@ -82,7 +82,7 @@ func TestUnfinishedVersionIsVerifiedStripeByStripe(t *testing.T) {
 
 //mutation:requires a whole copy verifies no handoff fragment
 func TestWholeCopyDoesNotVerifyCorruptHandoffFragment(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		// Four slots are down, and the tenth reachable index of V2 is a corrupt handoff fragment.
 		others := span(0, 9) &^ copySlot
 		handoff := others.GetLowest()

@@ -47,8 +47,8 @@ func TestOutcomeIsUnknownAfterAnAcceptWithoutDecisions(t *testing.T) {
 	runScript(t, func(s *script) {
 		accepts := s.hold(s.via(0, acceptsTo(span(9, 13))))
 		outbid := s.beginIf(0, requestPut, s.v1)
-		s.omitsDecisions = true
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeMismatch)
+		s.eraseDecisions()
 		s.change(1, requestPut)
 		accepts.release()
 		s.requireFailure(outbid, protocol.ErrUndecided)
@@ -179,7 +179,6 @@ func TestReleasedCompletionIsNotPublishedAgain(t *testing.T) {
 	}
 }
 
-//mutation:requires the ballots of repair start a list of decisions
 func TestInterruptedCompletionOutlivesTheRepairOfItsBallot(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.interruptCreatingCompletion(0)

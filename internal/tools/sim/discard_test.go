@@ -9,7 +9,7 @@ import (
 )
 
 func TestRefusedPutLeavesNoFragment(t *testing.T) {
-	runConfiguredScript(t, func(c *config) { c.usesFormat2 = true }, func(s *script) {
+	runConfiguredScript(t, func(c *config) { c.usesFastReads = true }, func(s *script) {
 		committed := s.put()
 		s.stop(span(9, 13))
 		// Unlike a connection, the simulated network lets a discard overtake its land.
@@ -26,7 +26,7 @@ func TestRefusedPutLeavesNoFragment(t *testing.T) {
 
 //mutation:requires a write that has sent a marker discards nothing
 func TestPutWithoutCommitRepliesKeepsItsFragments(t *testing.T) {
-	runConfiguredScript(t, func(c *config) { c.usesFormat2 = true }, func(s *script) {
+	runConfiguredScript(t, func(c *config) { c.usesFastReads = true }, func(s *script) {
 		s.put()
 		commits := s.hold(s.via(0, requestsTo(protocol.RequestCommit, span(9, 13))))
 		undecided := s.begin(0, requestPut)

@@ -14,7 +14,6 @@ import (
 // measureLeadAfterFastClocks deletes the key while the clocks of slots are a year ahead, corrects them, and waits for the
 // reclaim of the tombstone. It returns how far the timestamp of the next PUT, from which its expiry counts, is in the future.
 func (s *script) measureLeadAfterFastClocks(slots protocol.SlotSet) time.Duration {
-	s.enableReservations()
 	s.forEachHolder(slots, func(holder *server) { holder.wallSkew = 365 * 24 * time.Hour })
 	s.setLag(allSlots&^slots, 2*time.Millisecond)
 	s.change(0, requestDelete)

@@ -50,7 +50,7 @@ func (s *server) getStoredBytes(f *protocol.Fragment) []byte {
 // reportDigest completes reply as a server that has only the digest of state in memory, if it can.
 func (s *server) reportDigest(state *protocol.KeyState, request *protocol.Request, reply *protocol.Reply) bool {
 	c := s.cluster
-	if !c.config.usesFormat2 || !request.MayUseDigest() || !state.IsSettled() || c.drawChance(c.config.cachedRecordRate) {
+	if !c.config.usesFastReads || !request.MayUseDigest() || !state.IsSettled() || c.drawChance(c.config.cachedRecordRate) {
 		return false
 	}
 	digest := protocol.Digest{Key: protocol.DigestKey{uint64(s.node), uint64(s.disk.boot)}}
@@ -63,7 +63,7 @@ func (r *clientRequest) restoreCopy(read *protocol.Read) {
 	c := r.cluster
 	c.counters.addIf(read.HasReceivedCopy(), "read: received a whole copy")
 	request := read.BuildCopyLand()
-	if request == nil || r.received[request.Fragment.Version].Count() < dataFragmentCount {
+	if request == nil || !c.config.usesFastReads || r.received[request.Fragment.Version].Count() < dataFragmentCount {
 		return
 	}
 	if c.counters.add("read: restored a whole copy"); r.driver.countRequests() >= maxReadRequests {

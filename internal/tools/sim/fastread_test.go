@@ -9,9 +9,9 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// runFormat2Script is runScript with digests and whole copies. body also gets the copy slot.
-func runFormat2Script(t *testing.T, body func(s *script, copySlot protocol.SlotSet)) {
-	runConfiguredScript(t, func(c *config) { c.usesFormat2 = true }, func(s *script) {
+// runFastReadScript is runScript with digests and whole copies. body also gets the copy slot.
+func runFastReadScript(t *testing.T, body func(s *script, copySlot protocol.SlotSet)) {
+	runConfiguredScript(t, func(c *config) { c.usesFastReads = true }, func(s *script) {
 		s.v1 = s.put()
 		body(s, only(protocol.GetCopySlot(s.key.name)))
 	})
@@ -27,7 +27,7 @@ func (s *script) requireCost(r *clientRequest, requestCount, roundCount int) {
 const roundTrip = 2500 * time.Microsecond
 
 func TestUncachedReadTakesFiveRequests(t *testing.T) {
-	runFormat2Script(t, func(s *script, _ protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, _ protocol.SlotSet) {
 		s.setLag(allSlots, roundTrip/2)
 		for _, kind := range []requestKind{requestGet, requestHead} {
 			digestCount, read := s.counters["read: received a digest"], s.newRequest(kind, s.key)
@@ -56,7 +56,7 @@ func TestUncachedReadTakesFiveRequests(t *testing.T) {
 
 //mutation:requires a read restores a whole copy
 func TestReadRestoresTheCopyOfRebuiltServer(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.wipeDisks(copySlot)
 		s.requireConvergence()
 		s.setLag(allSlots, roundTrip/2)
@@ -70,7 +70,7 @@ func TestReadRestoresTheCopyOfRebuiltServer(t *testing.T) {
 }
 
 func TestLateRestoreRevivesNoDeletedObject(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.wipeDisks(copySlot)
 		s.requireConvergence()
 		restore := s.hold(landsTo(copySlot))
@@ -86,7 +86,7 @@ func TestLateRestoreRevivesNoDeletedObject(t *testing.T) {
 
 //mutation:requires a read does not wait for a lagging copy slot
 func TestLaggingCopySlotCostsOneHedge(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.setLag(copySlot, time.Second)
 		// The second read knows that the slot is slow.
 		for _, limit := range []time.Duration{s.config.hedgeDelay + time.Millisecond, time.Millisecond} {
@@ -98,7 +98,7 @@ func TestLaggingCopySlotCostsOneHedge(t *testing.T) {
 }
 
 func TestWholeCopyPermitsNoWriteBack(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		// V2 has 9 fragments and its copy, and the reachable slots cannot prove V1 current.
 		v2 := s.interrupt(requestPut, allSlots, copySlot|span(0, 5))
 		markers := s.findMarkers(v2)
@@ -113,7 +113,7 @@ func TestWholeCopyPermitsNoWriteBack(t *testing.T) {
 
 //mutation:requires a digest covers the metadata
 func TestDigestShowsTagUpdateThatDescriberMissed(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.hold(commitsTo(copySlot), confirmsTo(copySlot))
 		s.requireVersion(s.v1, s.change(0, requestUpdateTags))
 	})
@@ -121,7 +121,7 @@ func TestDigestShowsTagUpdateThatDescriberMissed(t *testing.T) {
 
 //mutation:requires a slot whose digest matches no state is asked again
 func TestReadNeedsSlotsWithUnmatchedDigests(t *testing.T) {
-	runFormat2Script(t, func(s *script, _ protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, _ protocol.SlotSet) {
 		// Slot 4 describes V1, and only the four slots that send digests can describe V2.
 		s.config.rotatesSlots = false
 		s.hold(commitsTo(only(4)), confirmsTo(only(4)))
@@ -133,7 +133,7 @@ func TestReadNeedsSlotsWithUnmatchedDigests(t *testing.T) {
 
 //mutation:requires the digest of a replaced server is discarded
 func TestDigestOfReplacedServerIsNoVote(t *testing.T) {
-	runFormat2Script(t, func(s *script, _ protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, _ protocol.SlotSet) {
 		s.config.rotatesSlots = false
 		s.hold(s.via(1, func(m *message) bool { return m.call != nil && !m.call.request.AllowsDigest && m.call.slot != 4 }))
 		toDescriber := s.hold(s.via(1, requestsTo(protocol.RequestRead, only(4))))
@@ -148,7 +148,7 @@ func TestDigestOfReplacedServerIsNoVote(t *testing.T) {
 
 //mutation:requires a read finds the whole copy on a former holder
 func TestReadFindsTheWholeCopyThatAMoveLeftBehind(t *testing.T) {
-	runFormat2Script(t, func(s *script, copySlot protocol.SlotSet) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.moveSlots(copySlot)
 		s.waitForJoins()
 		s.addFragment(copySlot.GetLowest(), s.v1, copySlot.GetLowest())

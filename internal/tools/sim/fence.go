@@ -17,9 +17,9 @@ const (
 const reasonFenced = "refusal: a conditional change has fenced a version that had reached too few servers, or too many"
 
 // checkFence requires that no version is first taken as committed above an acknowledged conditional change that began
-// after it had failed, by more than getOrderWindow.
+// after it had failed.
 func (c *cluster) checkFence(k *key, version protocol.Version) {
-	if version.IsZero() || version.Rank != 0 || !c.clients.usesServerClocks {
+	if version.IsZero() || version.Rank != 0 {
 		return
 	}
 	failed := c.getRequest(version.ID)
@@ -27,10 +27,9 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 		return
 	}
 	failed.isTakenAsCommitted = true
-	window := c.getOrderWindow(fenceWindow)
 	for _, later := range k.history {
-		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later, window) {
-			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began more than %v after its end", failed, later, window)
+		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later) {
+			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began after its end", failed, later)
 		}
 	}
 }
@@ -77,12 +76,10 @@ func isFenced(views []slotView, version protocol.Version) bool {
 	return hasFence && confirmed.Version != version && openCount < commitQuorum
 }
 
-// isCommitFenced reports whether views refuse the version of the PUT or DELETE r, or cannot complete its fence.
+// isCommitFenced reports whether views cannot complete the fence of the conditional PUT or DELETE r.
 func (r *clientRequest) isCommitFenced(views []slotView) bool {
-	if r.sentID.Version.Rank != 0 {
-		return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
-	}
-	return !r.cluster.clients.usesReservations && len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(r.sentID.Version, &v.State.ID) })) < commitQuorum
+	return r.sentID.Version.Rank != 0 &&
+		len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
 }
 
 // hasUndecidableFence reports whether all slots together can neither commit a fenced version of k nor prove it uncommitted.

@@ -11,11 +11,13 @@ import (
 	"ecstore/internal/testutil/knownissue"
 )
 
-// runFenceScript calls body with the servers' clocks, once for a failed PUT and once for a failed DELETE.
+// minReservationWait is how long a conditional change waits for a reservation that is older than fenceMargin.
+const minReservationWait = 340 * time.Millisecond
+
+// runFenceScript calls body once for a failed PUT and once for a failed DELETE.
 func runFenceScript(t *testing.T, body func(s *script, kind requestKind)) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		runScript(t, func(s *script) {
-			s.clients.usesServerClocks = true
 			body(s, kind)
 		})
 	}
@@ -30,6 +32,13 @@ func (s *script) swapAfterHiddenChange(kind requestKind, slots protocol.SlotSet,
 	swap := s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
 	s.restart(slots)
 	s.waitForVoters(slots)
+	return swap
+}
+
+// beginSwapAfterFailure begins a conditional PUT, and returns once that has waited for the writer of an old reservation.
+func (s *script) beginSwapAfterFailure(base *clientRequest) *clientRequest {
+	swap := s.beginIf(1, requestPut, base)
+	s.wait(minReservationWait)
 	return swap
 }
 
@@ -60,7 +69,7 @@ func TestConditionalPutFailsIfLateCommitPrecedesItsOwn(t *testing.T) {
 	runFenceScript(t, func(s *script, kind requestKind) {
 		lateCommits := s.failWithCommitsInFlight(kind)
 		ownCommits := s.hold(s.via(1, commitsTo(span(0, 9))))
-		swap := s.beginIf(1, requestPut, s.v1)
+		swap := s.beginSwapAfterFailure(s.v1)
 		lateCommits.release()
 		ownCommits.release()
 		s.requireOutcome(swap, outcomeRefused)
@@ -106,7 +115,7 @@ func (s *script) beginReadBeforeSwap(kind requestKind) (read *clientRequest, lat
 
 //mutation:requires a read skips a version whose fences may have been replaced
 func TestSlowReadSkipsFencedChangeAfterAnOverwrite(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		read, lateReads := s.beginReadBeforeSwap(kind)
 		put := s.change(1, requestPut)
 		lateReads.release()
@@ -124,7 +133,6 @@ func TestReadReturnsUnconfirmedVersionIfTheLaterOneIsUnreachable(t *testing.T) {
 		func(s *script) { s.hold(repliesFrom(span(0, 4))) },
 	} {
 		runScript(t, func(s *script) {
-			s.enableReservations()
 			failed := s.interrupt(requestPut, allSlots, span(0, 6))
 			s.wait(fenceWindow)
 			commits := s.hold(s.via(0, commitsTo(span(0, 6))))
@@ -146,7 +154,6 @@ func TestReadReturnsUnconfirmedVersionIfTheLaterOneIsUnreachable(t *testing.T) {
 // The overwrite has replaced the fences of slots 4 to 9, which have no confirm. The read reaches no other fence.
 func TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		s.hold(s.via(0, repliesFrom(span(10, 13))), confirmsTo(allSlots))
 		read, lateReads := s.beginReadBeforeSwap(requestDelete)
 		s.hold(commitsTo(allSlots &^ span(4, 9)))
@@ -194,7 +201,7 @@ func TestSecondFailedChangeDoesNotCommitFencedOne(t *testing.T) {
 		s.proxies[0].restart()
 		lost.discard()
 		s.wait(fenceWindow)
-		refused := s.beginIf(1, requestPut, swap)
+		refused := s.beginSwapAfterFailure(swap)
 		lateCommits.release()
 		ownCommits.release()
 		s.requireOutcome(refused, outcomeRefused)
@@ -220,7 +227,7 @@ func (s *script) requireRefusalUntilOverwrite() {
 //
 //mutation:requires newer markers commit no fenced version
 func TestUnreadablePutCommitsNoFencedChange(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
 		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
 		s.requireRefusalUntilOverwrite()
@@ -231,7 +238,7 @@ func TestUnreadablePutCommitsNoFencedChange(t *testing.T) {
 //
 //mutation:requires newer markers may have replaced every reachable fence
 func TestUnreadablePutCommitsNoChangeWithUnreachableFences(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		confirms := s.hold(confirmsTo(allSlots))
 		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
 		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
@@ -253,7 +260,7 @@ func TestUnreadablePutRevertsNoAcknowledgedFencedChange(t *testing.T) {
 		lateCommits, ownCommits := s.hold(s.via(0, commitsTo(span(0, 9)))), s.hold(s.via(1, commitsTo(span(0, 9))))
 		change := s.begin(0, kind)
 		s.wait(fenceWindow)
-		swap := s.beginIf(1, requestPut, s.v1)
+		swap := s.beginSwapAfterFailure(s.v1)
 		lateCommits.release()
 		ownCommits.release()
 		s.requireOutcome(change, outcomeSuccess)
@@ -269,7 +276,7 @@ func TestUnreadablePutRevertsNoAcknowledgedFencedChange(t *testing.T) {
 
 // All fragments of the acknowledged conditional PUT are intact.
 func TestKnownIssueUnreadablePutBesideFencedChangeBlocksKey(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
 		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
 		s.enableRepair()
@@ -306,7 +313,7 @@ func TestConditionalPutCommitsFailedChangeOnRestartedServers(t *testing.T) {
 
 //mutation:requires a header update moves no fence
 func TestHeaderUpdateFencesNoChange(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 		failed := s.interrupt(kind, allSlots, span(0, 8))
 		s.wait(fenceWindow)
@@ -326,7 +333,7 @@ func (s *script) swapWithFiveFences(kind requestKind) *clientRequest {
 	lateCommits := s.failWithCommitsInFlight(kind)
 	lost.discard()
 	ownCommits := s.hold(s.via(1, commitsTo(allSlots)))
-	swap := s.beginIf(1, requestPut, s.v1)
+	swap := s.beginSwapAfterFailure(s.v1)
 	lateCommits.release()
 	ownCommits.release()
 	s.requireOutcome(swap, outcomeSuccess)
@@ -338,7 +345,7 @@ func (s *script) swapWithFiveFences(kind requestKind) *clientRequest {
 //
 //mutation:requires a reply to an earlier round shows lost fragments
 func TestConditionalPutResendsFragmentsLostBeforeItsSecondCommit(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		lost := s.hold(s.via(0, commitsTo(span(5, 13))))
 		lateCommits := s.failWithCommitsInFlight(kind)
 		lost.discard()
@@ -437,7 +444,7 @@ func TestRandomFailedChangesBesideConditionalOnes(t *testing.T) {
 		s.checkFinalState()
 	}
 	runFenceScript(t, runSteps)
-	runReservationScript(t, runSteps)
+	runFenceScript(t, runSteps)
 }
 
 // runRandomFailedChange follows a failed change by a conditional one. Some commits of the first are late, and some holders down.
@@ -452,7 +459,7 @@ func (s *script) runRandomFailedChange(kind requestKind) {
 	lost.discard()
 	down := drawOne(s.random, reached, reached, s.drawSlots(4), 0)
 	s.stop(down)
-	s.wait(s.getOrderWindow(fenceWindow))
+	s.wait(0)
 	if down.Count() > 4 {
 		s.restart(down)
 	}
@@ -466,9 +473,7 @@ func (s *script) runRandomFailedChange(kind requestKind) {
 	} else {
 		s.beginIf(1, requestPut, base)
 	}
-	if s.clients.usesReservations {
-		s.wait(drawOne(s.random, 0, fenceMargin, fenceMargin))
-	}
+	s.wait(drawOne(s.random, 0, fenceMargin, fenceMargin))
 	lateCommits.release()
 	ownCommits.release()
 	s.forEachHolder(allSlots, (*server).restart)

@@ -39,38 +39,34 @@ func TestOlderFinishedBallotEndsNoGuard(t *testing.T) {
 		s.proxies[0].restart()
 		lost.discard()
 		s.setLag(span(10, 13), 2*s.config.fsyncDelay)
-		s.requireOutcome(s.begin(1, requestUpdateTags), outcomeRefused)
+		s.requireOutcome(s.begin(1, requestUpdateTags), outcomeNotFound)
 		s.requireNotFound()
 	})
 }
 
 //mutation:requires an update waits for the ballot of another
 func TestOverlappingUpdatesAfterAnAbandonedExpiryShareABallot(t *testing.T) {
-	for _, usesReservations := range []bool{false, true} {
-		runScript(t, func(s *script) {
-			s.clients.usesServerClocks, s.clients.usesReservations = true, usesReservations
-			accepts := s.hold(acceptsTo(allSlots))
-			s.beginExpiry(0)
-			s.crashProxy(0)
-			accepts.discard()
-			var updates []*clientRequest
-			for index := range 400 {
-				updates = append(updates, s.newRequest(requestUpdateTags, s.key))
-				s.proxies[index%2].startRequest(updates[index])
-				s.wait(time.Millisecond)
-			}
-			for _, update := range updates {
-				s.requireOutcome(update, outcomeSuccess)
-				require.Less(s.t, update.ended-update.started, 250*time.Millisecond)
-			}
-		})
-	}
+	runScript(t, func(s *script) {
+		accepts := s.hold(acceptsTo(allSlots))
+		s.beginExpiry(0)
+		s.crashProxy(0)
+		accepts.discard()
+		var updates []*clientRequest
+		for index := range 400 {
+			updates = append(updates, s.newRequest(requestUpdateTags, s.key))
+			s.proxies[index%2].startRequest(updates[index])
+			s.wait(time.Millisecond)
+		}
+		for _, update := range updates {
+			s.requireOutcome(update, outcomeSuccess)
+			require.Less(s.t, update.ended-update.started, 250*time.Millisecond)
+		}
+	})
 }
 
 //mutation:requires an update resolves an open guard before its commit
 func TestTagsThatLoseToAnExpiryAreNeverReadable(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.clients.usesServerClocks, s.clients.usesReservations = true, true
 		tombstones := s.hold(func(m *message) bool {
 			return commitsTo(allSlots)(m) && m.call.request.State.ID.Version != s.v1.version
 		})
@@ -91,7 +87,6 @@ func (s *script) observeReservation(proxyIndex int) {
 //mutation:requires a condition on metadata yields to a reserved update
 func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.clients.usesServerClocks, s.clients.usesReservations = true, true
 		s.interrupt(requestUpdateTags, allSlots, 0)
 		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
 		s.wait(time.Minute)
@@ -103,7 +98,6 @@ func TestExpiryYieldsToAReservedUpdateForAMinute(t *testing.T) {
 //mutation:requires a condition on metadata passes a reserved update only with 14 promises
 func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		update := s.interrupt(requestUpdateTags, allSlots, span(0, 3))
 		s.stop(span(0, 3))
 		s.wait(2 * time.Minute)
@@ -119,7 +113,6 @@ func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
 func TestClockStepExposesNoTagsBeforeAnExpiry(t *testing.T) {
 	for _, followsFailedUpdate := range []bool{false, true} {
 		runScript(t, func(s *script) {
-			s.enableReservations()
 			if followsFailedUpdate {
 				s.interrupt(requestUpdateTags, allSlots, 0)
 				s.wait(2 * time.Minute)
@@ -143,7 +136,6 @@ func TestClockStepExposesNoTagsBeforeAnExpiry(t *testing.T) {
 // A server loses the only marker of a failed update, and gets that disk back while the tombstone of an interrupted expiry is chosen.
 func TestKnownIssueOldDiskExposesTagsBeforeAnExpiry(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		update := s.interrupt(requestUpdateTags, allSlots, span(0, 0))
 		withMarker := s.now
 		s.wait(time.Second)

@@ -25,12 +25,7 @@ func (h host) Now() protocol.Instant             { return h.getInstant() }
 func (h host) GetPartition() *protocol.Partition { return h.disk.partition }
 func (h host) IsRebuilding() bool                { return h.isRebuilding }
 func (h host) GetCleanEpoch() protocol.Epoch     { return h.cleanEpoch }
-func (h host) GetClusterVersion() format.Version {
-	if version := h.cluster.clusterMap.ClusterVersion; version < format.Version3 {
-		return version
-	}
-	return h.getClusterVersion()
-}
+func (h host) GetClusterVersion() format.Version { return h.getClusterVersion() }
 
 func (h host) GetPosition() protocol.Position { return h.getPosition() }
 

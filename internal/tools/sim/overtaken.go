@@ -24,12 +24,12 @@ func (c *cluster) checkOvertakenVersion(sender string, k *key, version protocol.
 // findOvertaker returns the last conditional change that was acknowledged by the time at, and sorts below the uncommitted
 // version although it began after that had failed. It returns nil if there is none.
 func (c *cluster) findOvertaker(k *key, version protocol.Version, at time.Duration) *clientRequest {
-	if !c.clients.usesServerClocks || version.Compare(k.committed) <= 0 {
+	if version.Compare(k.committed) <= 0 {
 		return nil
 	}
 	for _, later := range slices.Backward(k.history) {
 		if later.condition != nil && later.outcome == outcomeSuccess && later.ended < at &&
-			later.version.Compare(version) < 0 && c.getRequest(version.ID).hasEndedBefore(later, c.getOrderWindow(failedChangeWindow)) {
+			later.version.Compare(version) < 0 && c.getRequest(version.ID).hasEndedBefore(later) {
 			return later
 		}
 	}

@@ -14,7 +14,6 @@ import (
 func runAfterFailedChange(t *testing.T, slots protocol.SlotSet, body func(s *script, failed *clientRequest)) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		runScript(t, func(s *script) {
-			s.clients.usesServerClocks = true
 			failed := s.interrupt(kind, allSlots, slots)
 			s.wait(failedChangeWindow + time.Millisecond)
 			body(s, failed)
@@ -45,7 +44,6 @@ func TestRepairRemovesFailedChangeAboveLaterConditionalDelete(t *testing.T) {
 
 func TestRepairRemovesFailedPutAboveLaterCreate(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
-		s.clients.usesServerClocks = true
 		s.interrupt(requestPut, allSlots, span(0, 3))
 		s.stop(span(0, 3))
 		s.wait(failedChangeWindow + time.Millisecond)
@@ -100,8 +98,8 @@ func TestConditionalPutCommitsReachableFailedChangeFirst(t *testing.T) {
 // Four servers do not reply, and only 8 fragments of the failed PUT are reachable.
 func TestConditionalPutOvertakesFailedPutWithoutEnoughFragments(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.clients.usesServerClocks = true
 		s.interrupt(requestPut, span(0, 11), span(4, 5))
+		s.eraseReservations() // A reservation would make the conditional PUT wait for its writer.
 		s.wait(failedChangeWindow + time.Millisecond)
 		replies := s.hold(repliesFrom(span(0, 3)))
 		swap := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)

@@ -111,7 +111,6 @@ func (e *executor) runSelfCopy() {
 	if r.setsRegister(protocol.RegisterAnnex) {
 		selfCopy.Annex = value
 	}
-	selfCopy.UsesFormat3 = selfCopy.Annex != "" || r.usesFormat3
 	e.observeDriver = r.attachDriver
 	r.recordCall()
 	state, err := selfCopy.Run(e)

@@ -9,36 +9,28 @@ import (
 	"ecstore/internal/protocol"
 )
 
-//mutation:requires self-copy changes only the version that it read
 //mutation:requires self-copy dates only the version that it read
 func TestPutBetweenTheTwoUpdatesOfSelfCopy(t *testing.T) {
-	for _, usesFormat3 := range []bool{false, true} {
-		runScript(t, func(s *script) {
-			selfCopy := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, true)
-			selfCopy.usesFormat3 = usesFormat3
-			secondUpdate := s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.driver != selfCopy.driver }))
-			s.sendRequest(1, selfCopy)
-			put := s.put()
-			secondUpdate.release()
-			s.requireOutcome(selfCopy, outcomeSuccess)
-			s.requireData(put)
-			require.Zero(s.t, s.key.returned.Metadata[protocol.RegisterDate])
-		})
-	}
+	runScript(t, func(s *script) {
+		selfCopy := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, true)
+		secondUpdate := s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.driver != selfCopy.driver }))
+		s.sendRequest(1, selfCopy)
+		put := s.put()
+		secondUpdate.release()
+		s.requireOutcome(selfCopy, outcomeSuccess)
+		s.requireData(put)
+		require.Zero(s.t, s.key.returned.Metadata[protocol.RegisterDate])
+	})
 }
 
 // The other self-copy has read the headers before the date was published, and commits them afterwards.
-//
-//mutation:requires the date of a self-copy has its own register
 func TestSelfCopyKeepsTheDateOfAConcurrentOne(t *testing.T) {
 	for _, replacesHeaders := range []bool{false, true} {
 		runScript(t, func(s *script) {
 			first := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, false)
-			first.usesFormat3 = true
 			secondUpdate := s.hold(s.via(1, func(m *message) bool { return m.call != nil && m.call.driver != first.driver }))
 			s.sendRequest(1, first)
 			other := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(replacesHeaders, false)
-			other.usesFormat3 = true
 			commits := s.hold(s.via(0, commitsTo(allSlots)))
 			s.sendRequest(0, other)
 			secondUpdate.release()

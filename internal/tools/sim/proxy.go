@@ -130,8 +130,8 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 			values = r.copied.Values
 		}
 		return protocol.NewWrite(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker, Condition: r.buildCondition(),
-			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, DiscardsOnFailure: c.config.usesFormat2,
-			StoresCopy: c.config.usesFormat2 && !c.config.streamsFragments && !r.isPart})
+			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, DiscardsOnFailure: true,
+			StoresCopy: c.config.usesFastReads && !c.config.streamsFragments && !r.isPart})
 	case r.condition != nil:
 		r.version.ID = c.drawVersionID(r.id)
 		return protocol.NewConditionalChange(route, protocol.WriteOptions{Version: r.version.ID, Origin: r.getOrigin(), Condition: r.buildCondition()})
@@ -142,11 +142,11 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	case r.kind.isUpdate():
 		update := new(protocol.Update)
 		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
-			Origin: r.getOrigin(), Writer: c.random.Uint64(), UsesFormat2: c.config.usesFormat2})
+			Origin: r.getOrigin(), Writer: c.random.Uint64()})
 		return update
 	}
-	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes, UsesFormat2: c.config.usesFormat2}
-	options.ExpectsCopy = !c.drawChance(c.config.noCopyHintRate)
+	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
+	options.ExpectsCopy = !c.drawChance(c.config.noCopyHintRate) && c.config.usesFastReads
 	if r.kind != requestHead {
 		options.Sink, options.KnownBytes, options.Conditional = r, entry.hasBytes, r.kind == requestConditionalGet
 	}

@@ -63,7 +63,7 @@ func TestReadDoesNotAwaitALateWriteBackOnceTheOlderVersionIsCurrent(t *testing.T
 
 //mutation:requires first requests fetch beside a tombstone
 func TestReadsAfterDeleteThatFailedOnFullDisksWithLateReplies(t *testing.T) {
-	configure := func(c *config) { c.usesFormat2, c.copyRefusalRate, c.spareVotes, c.noCopyHintRate = true, 1, 1, 0.3 }
+	configure := func(c *config) { c.usesFastReads, c.copyRefusalRate, c.spareVotes, c.noCopyHintRate = true, 1, 1, 0.3 }
 	runConfiguredScript(t, configure, func(s *script) {
 		v1 := s.put()
 		s.forEachHolder(s.drawSlots(5), func(holder *server) { holder.isDiskFull = true })

@@ -5,12 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
-// In these scripts a change of one key fails, a later tombstone of another key becomes old enough to be
-// reclaimed before repair has finished that change, and all servers restart. From cluster version 2, the floors
+// In these scripts a change of one key fails, a later tombstone of another key is
+// reclaimed by cluster version 1 before repair has finished that change, and all servers restart. From cluster version 2, the floors
 // would keep that tombstone.
 
 func runScriptWithTwoKeys(t *testing.T, body func(s *script)) {
@@ -18,7 +17,7 @@ func runScriptWithTwoKeys(t *testing.T, body func(s *script)) {
 }
 
 func (s *script) restartAfterLaterTombstone() {
-	s.clusterMap.ClusterVersion = format.Version1
+	s.eraseReservations()
 	writeBacks := s.hold(repairChanges(protocol.RequestCommit))
 	s.enableRepair()
 	for _, kind := range []requestKind{requestPut, requestDelete} {
@@ -26,7 +25,9 @@ func (s *script) restartAfterLaterTombstone() {
 	}
 	s.settle()
 	s.forEachHolder(allSlots, (*server).storeCursors)
+	s.permitReclaim(s.keys[1])
 	s.wait(2 * timing.ReclaimAge)
+	s.eraseMarkerFloors()
 	s.restart(allSlots)
 	writeBacks.discard()
 }

@@ -79,8 +79,6 @@ type clientRequest struct {
 	procedure func(*executor)
 	// copiedRegisters says which registers a self-copy sets.
 	copiedRegisters [valueRegisterCount]bool
-	// usesFormat3 makes a self-copy use the date register even if it sets no annex.
-	usesFormat3 bool
 	// copied, if set, is the state whose data and values a PUT repeats.
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.

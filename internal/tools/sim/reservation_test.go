@@ -15,18 +15,6 @@ func reservationsTo(slots protocol.SlotSet) matcher {
 	return requestsTo(protocol.RequestReserve, slots)
 }
 
-func (s *script) enableReservations() {
-	s.clients.usesServerClocks, s.clients.usesReservations = true, true
-}
-
-// runReservationScript is runFenceScript with reservations.
-func runReservationScript(t *testing.T, body func(s *script, kind requestKind)) {
-	runFenceScript(t, func(s *script, kind requestKind) {
-		s.enableReservations()
-		body(s, kind)
-	})
-}
-
 // failWithClockSkew lets a change fail with its marker on slots, while the clocks of all servers are ahead by skew.
 func (s *script) failWithClockSkew(kind requestKind, slots protocol.SlotSet, skew time.Duration) *clientRequest {
 	s.stepServerClocks(skew)
@@ -36,7 +24,7 @@ func (s *script) failWithClockSkew(kind requestKind, slots protocol.SlotSet, ske
 
 //mutation:requires a version exceeds the reserved ones
 func TestFailedChangeWithWrongClocksReplacesNoLaterPut(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		failed := s.failWithClockSkew(kind, span(0, 3), time.Minute)
 		require.Equal(s.t, span(0, 3), s.findMarkers(failed))
 		s.stop(span(0, 3))
@@ -51,8 +39,7 @@ func TestFailedChangeWithWrongClocksReplacesNoLaterPut(t *testing.T) {
 //mutation:requires an update exceeds the reserved ones
 func TestFailedUpdateWithWrongClocksReplacesNoLaterUpdate(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
-		s.config.usesFormat2 = true
+		s.config.usesFastReads = true
 		s.failWithClockSkew(requestUpdateTags, span(0, 3), time.Minute)
 		s.interrupt(requestPut, allSlots, 0) // Its reservation must not replace that of the update.
 		s.stop(span(0, 3))
@@ -67,8 +54,8 @@ func TestFailedUpdateWithWrongClocksReplacesNoLaterUpdate(t *testing.T) {
 //
 //mutation:requires a reservation needs 10 slots
 func TestChangeWithNineReservationsSendsNoMarker(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
-		s.config.usesFormat2 = true
+	runFenceScript(t, func(s *script, kind requestKind) {
+		s.config.usesFastReads = true
 		lost := s.hold(reservationsTo(span(9, 13)))
 		refused := s.requireOutcome(s.begin(0, kind), outcomeRefused)
 		lost.discard()
@@ -81,7 +68,6 @@ func TestChangeWithNineReservationsSendsNoMarker(t *testing.T) {
 // Slots 9 to 13 answer the later DELETE first. Only slot 9 has stored the reservation, and has since lost its disk.
 func TestCatchUpRestoresReservation(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		lost := s.hold(reservationsTo(span(10, 13)))
 		s.failWithClockSkew(requestPut, only(0), time.Hour)
 		lost.discard()
@@ -98,7 +84,7 @@ func TestCatchUpRestoresReservation(t *testing.T) {
 
 //mutation:requires the client is checked after the reservation
 func TestClientDisconnectsDuringReservation(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		reservations := s.hold(s.via(0, reservationsTo(allSlots)))
 		s.stepServerClocks(time.Minute)
 		abandoned := s.begin(0, kind)
@@ -113,7 +99,7 @@ func TestClientDisconnectsDuringReservation(t *testing.T) {
 
 //mutation:requires a change waits for the probe of its client
 func TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
 		abandoned := s.begin(0, kind)
 		abandoned.disconnectsAt, abandoned.losesFIN = s.now, true
@@ -139,14 +125,13 @@ func (s *script) leaveAfterRecentProof(begin func() *clientRequest, laterKind re
 
 //mutation:requires the probe of a client follows the reservation
 func TestChangeWithARecentProofReplacesNoLaterPut(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.requireData(s.leaveAfterRecentProof(func() *clientRequest { return s.begin(0, kind) }, requestPut))
 	})
 }
 
 func TestKnownIssueCreateWithARecentProofUndoesLaterDelete(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		later := s.leaveAfterRecentProof(func() *clientRequest { return s.beginIf(0, requestPut, nil) }, requestDelete)
 		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, later.version, s.key.committed) })
 	})
@@ -155,7 +140,6 @@ func TestKnownIssueCreateWithARecentProofUndoesLaterDelete(t *testing.T) {
 //mutation:requires a change waits for the probe of its client
 func TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.enableReservations()
 		reads := s.hold(s.via(0, requestsTo(protocol.RequestRead, allSlots)))
 		abandoned := s.beginIf(0, requestPut, nil)
 		abandoned.disconnectsAt, abandoned.losesFIN = s.now, true
@@ -174,7 +158,6 @@ func TestChangeWaitsForDistantClient(t *testing.T) {
 		func(s *script) *clientRequest { return s.beginIf(0, requestPut, s.v1) },
 	} {
 		runScript(t, func(s *script) {
-			s.enableReservations()
 			firstRequests := s.hold(landsTo(allSlots), requestsTo(protocol.RequestRead, allSlots))
 			change := begin(s)
 			change.losesFIN, change.probeDelay = true, 3*time.Second
@@ -188,7 +171,7 @@ func TestChangeWaitsForDistantClient(t *testing.T) {
 
 // The client of the first change leaves while that waits for the servers. Its FIN is lost, and a load balancer answers the probe.
 func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
 		s.begin(0, kind)
 		later := s.change(1, requestPut)
@@ -201,7 +184,7 @@ func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
 //mutation:requires a conditional version fences the reserved ones
 func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
 	for _, skew := range []time.Duration{0, time.Minute} {
-		runReservationScript(t, func(s *script, kind requestKind) {
+		runFenceScript(t, func(s *script, kind requestKind) {
 			commits := s.hold(s.via(0, commitsTo(allSlots)))
 			s.failWithClockSkew(kind, allSlots, skew)
 			s.wait(time.Millisecond)
@@ -220,7 +203,7 @@ func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
 //
 //mutation:requires a reservation stays under an unconfirmed marker
 func TestUnconfirmedMarkerKeepsReservation(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		failed := s.interrupt(kind, allSlots, span(0, 3))
 		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool {
 			return state.Consensus != nil && state.Consensus.Reserved.Write.Version == failed.version
@@ -230,7 +213,7 @@ func TestUnconfirmedMarkerKeepsReservation(t *testing.T) {
 
 //mutation:requires a conditional change waits for a reserved version
 func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		swap := s.beginIf(1, requestPut, s.v1)
@@ -243,7 +226,7 @@ func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
 
 //mutation:requires a reservation that looks old is awaited too
 func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -257,7 +240,7 @@ func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
 }
 
 func TestOldReservationCostsNoRoundTrip(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.change(1, requestUpdateTags) // The proxy samples the clock of each server.
 		s.interrupt(kind, allSlots, 0)
 		s.wait(2 * timing.Deadline)
@@ -268,7 +251,7 @@ func TestOldReservationCostsNoRoundTrip(t *testing.T) {
 
 //mutation:requires only an earlier reservation requires fences
 func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		reservations, ownCommits := s.hold(reservationsTo(allSlots)), s.hold(s.via(1, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -285,7 +268,7 @@ func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
 
 //mutation:requires a fenced version is renewed
 func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		reservations := s.hold(reservationsTo(allSlots))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -298,7 +281,7 @@ func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
 
 func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
 	for _, down := range []protocol.SlotSet{0, span(10, 13)} {
-		runReservationScript(t, func(s *script, kind requestKind) {
+		runFenceScript(t, func(s *script, kind requestKind) {
 			s.stop(down)
 			commits := s.hold(s.via(0, commitsTo(allSlots)))
 			change := s.begin(0, kind)
@@ -312,7 +295,7 @@ func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
 }
 
 func TestChangeSucceedsBesideHeaderUpdateAfterClockStep(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
@@ -325,7 +308,7 @@ func TestChangeSucceedsBesideHeaderUpdateAfterClockStep(t *testing.T) {
 }
 
 func TestAbandonedChangeIsNotRenewed(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		abandoned := s.begin(0, kind)
 		abandoned.disconnectsAt = s.now
@@ -341,7 +324,7 @@ func TestAbandonedChangeIsNotRenewed(t *testing.T) {
 //
 //mutation:requires a renewal is reserved
 func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
-	runReservationScript(t, func(s *script, kind requestKind) {
+	runFenceScript(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -363,7 +346,6 @@ func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
 
 func TestReservationOfAbsentKeyIsReclaimed(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
-		s.enableReservations()
 		s.interrupt(requestDelete, allSlots, 0)
 		require.False(s.t, s.getHolder(0).records[0].IsEmpty())
 		s.enableRepair()

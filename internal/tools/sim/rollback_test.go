@@ -3,15 +3,14 @@ package sim
 import (
 	"testing"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
 
 //mutation:requires 7 witnesses that have reclaimed a tombstone contradict any number of old disks
 func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 	for _, lastRestored := range []protocol.Slot{5, 6} {
-		runFormat2Script(t, func(s *script, _ protocol.SlotSet) {
-			s.clusterMap.ClusterVersion = format.Version2
+		runFastReadScript(t, func(s *script, _ protocol.SlotSet) {
+			s.omitsMarkerFloors = true
 			s.enableRepair()
 			withV1 := s.now
 			s.change(0, requestDelete)
@@ -31,7 +30,7 @@ func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 func runWithAndWithoutMarkerFloors(t *testing.T, body func(s *script, expected outcome)) {
 	runScript(t, func(s *script) { body(s, outcomeNotFound) })
 	runScript(t, func(s *script) {
-		s.clusterMap.ClusterVersion = format.Version2
+		s.omitsMarkerFloors = true
 		body(s, outcomeRefused)
 	})
 }

@@ -29,8 +29,8 @@ func newSeededCluster(seed uint64, trace io.Writer) *cluster {
 func newRandomCluster(seed uint64, random *rand.Rand, trace io.Writer) *cluster {
 	config := drawConfig(random)
 	clients := drawClientConfig(random, &config)
-	if clients.usesReservations = clients.usesServerClocks && seed%5 != 0; clients.usesReservations && seed%5 == 1 {
-		clients.clockStepRate = 0.2
+	if seed%5 != 1 {
+		clients.clockStepRate = 0
 	}
 	c := newCluster(random, config, trace)
 	c.upgrade = drawUpgrade(seed, len(c.servers)+len(c.proxies))

@@ -34,6 +34,8 @@ type script struct {
 	rules []*rule
 	// v1 is acknowledged and complete on all slots when the script begins, unless it begins empty.
 	v1 *clientRequest
+	// omitsMarkerFloors makes waitForReclaim leave the state of a reclaim at cluster version 2.
+	omitsMarkerFloors bool
 }
 
 func runScript(t *testing.T, body func(s *script)) {
@@ -367,6 +369,9 @@ func (s *script) waitForReclaim(slots protocol.SlotSet) {
 	s.waitUntil("the tombstone is reclaimed", func() bool {
 		return slots&^s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.IsEmpty() }) == 0
 	})
+	if s.omitsMarkerFloors {
+		s.eraseMarkerFloors()
+	}
 }
 
 func (s *script) enableRepair() {

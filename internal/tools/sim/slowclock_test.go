@@ -15,7 +15,7 @@ import (
 func TestFiveSlowClocksDoNotBackdateAChange(t *testing.T) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		runEmptyScript(t, func(s *script) {
-			s.clients.usesServerClocks, s.config.rotatesSlots = true, false
+			s.config.rotatesSlots = false
 			s.forEachHolder(span(0, 4), func(holder *server) { holder.wallSkew = -time.Hour })
 			s.setLag(span(5, 13), 2*time.Millisecond)
 			earliest := s.proxies[0].getWallNanos()

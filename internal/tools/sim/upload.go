@@ -24,8 +24,6 @@ type upload struct {
 	isAborted bool
 	// landedVersions holds the IDs under which those attempts have landed fragments.
 	landedVersions []protocol.VersionID
-	// upgradedAt is when the cluster reaches version 3.
-	upgradedAt time.Duration
 	// modification is the date of the latest version that an attempt has built.
 	modification protocol.Modification
 	// isHiddenFromFloors lets the floors pass a claim, as they do in the release of cluster version 2. Only scripts set it.
@@ -80,7 +78,7 @@ func (u *upload) drawRequest() *clientRequest {
 }
 
 func (u *upload) newRecord(e *executor) protocol.UploadRecord {
-	return protocol.UploadRecord{Executor: e, Key: u.objectKey.name, RecordKey: u.recordKey.name, UsesFormat3: u.cluster.now >= u.upgradedAt}
+	return protocol.UploadRecord{Executor: e, Key: u.objectKey.name, RecordKey: u.recordKey.name}
 }
 
 func (u *upload) newAbort() *clientRequest {
@@ -110,21 +108,14 @@ func (u *upload) limitsFloors() bool {
 	return false
 }
 
-// newResolution returns the call of the proxies' collector. Only a claim from cluster version 2 may last until its upload expires.
+// newResolution returns the call of the proxies' collector.
 func (u *upload) newResolution() *clientRequest {
 	c, r := u.cluster, u.cluster.newRequest(requestDelete, u.recordKey)
 	r.procedure = func(e *executor) {
 		record := u.newRecord(e)
 		err := record.ResolveInterruptedClaim()
 		c.log("%v resolved the claim: error=%v", r, err)
-		if !record.UsesFormat3 || u.upgradedAt != 0 && errors.Is(err, protocol.ErrSuperseded) {
-			c.counters.add("end: expired an upload with a claim from cluster version 2")
-			if err = u.abortUpload(e); errors.Is(err, protocol.ErrOtherCompletion) {
-				u.deleteKeys(e)
-			}
-		} else {
-			c.counters.addIf(err == nil, "end: the collector resolved a claim")
-		}
+		c.counters.addIf(err == nil, "end: the collector resolved a claim")
 		e.endProcedure(err)
 	}
 	return r
@@ -158,7 +149,7 @@ func (u *upload) publishObject(e *executor) error {
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
 	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
-	if err == nil && c.clients.usesReservations && u.objectKey.committed == u.committed {
+	if err == nil && u.objectKey.committed == u.committed {
 		u.currentAttempts = append(u.currentAttempts, e.request)
 	}
 	if err == nil && u.write.outcome == outcomePending {
@@ -221,7 +212,7 @@ func (u *upload) runCompletion(completion *protocol.Completion) error {
 // checkEnded requires that the upload stays open after attempts that had no effect, and that have been told so.
 func (u *upload) checkEnded(err error) {
 	isEnded := errors.Is(err, protocol.ErrSuperseded) || errors.Is(err, protocol.ErrOtherCompletion)
-	if isEnded && u.upgradedAt == 0 && u.unresolvedCount == 0 && len(u.publications) == 0 {
+	if isEnded && u.unresolvedCount == 0 && len(u.publications) == 0 {
 		u.cluster.fail(CheckDurability, "the upload ends with error=%q, although no attempt can have published it", err)
 	}
 }
@@ -282,9 +273,6 @@ func (u *upload) checkOutcome() {
 		isFollowed := u.isAborted || len(acknowledged) > 0 && acknowledged[0] != getRequestID(p.version.ID) ||
 			slices.ContainsFunc(u.publications[index+1:], func(later *publication) bool { return !later.isRivalOf(p) })
 		if isFollowed && !p.isRevoked {
-			if u.cluster.now < u.upgradedAt {
-				u.cluster.fail(CheckLinearizability, "another outcome follows the publication of v%d, which only cluster version 3 can revoke", getRequestID(p.version.ID))
-			}
 			p.isRevoked = true
 			u.cluster.counters.add("upload: revoked the publication of a failed attempt")
 			u.checkRevoked(p.version)
@@ -324,7 +312,7 @@ func (u *upload) checkReplacement(version protocol.Version) {
 		return
 	}
 	for _, attempt := range u.currentAttempts {
-		if version.Rank == 0 && change.hasEndedBefore(attempt, c.getOrderWindow(fenceWindow)) {
+		if version.Rank == 0 && change.hasEndedBefore(attempt) {
 			c.fail(CheckLinearizability, "%v replaces the object of the acknowledged %v, which began after its end", change, attempt)
 		}
 	}

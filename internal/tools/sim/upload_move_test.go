@@ -21,7 +21,7 @@ func (s *script) moveSlotsDuringAccept(slots protocol.SlotSet) (completion *clie
 
 //mutation:requires a proposed completion needs no link on a new holder
 func TestConditionalCompletionSucceedsAfterMoveDuringAccept(t *testing.T) {
-	body := func(s *script, u *upload) {
+	runUploadScript(t, func(s *script, u *upload) {
 		completion, accepts := s.moveSlotsDuringAccept(only(0))
 		accepts.release()
 		s.requireOutcome(completion, outcomeSuccess)
@@ -30,14 +30,12 @@ func TestConditionalCompletionSucceedsAfterMoveDuringAccept(t *testing.T) {
 		s.requireData(u.conditionalWrites[0])
 		s.restart(span(10, 13))
 		s.requireRepaired(u.conditionalWrites[0])
-	}
-	t.Run("version 2", func(t *testing.T) { runVersion2UploadScript(t, body) })
-	t.Run("version 3", func(t *testing.T) { runUploadScript(t, body) })
+	})
 }
 
 func TestProposedCompletionNeedsTwelveLinksOnCurrentHolders(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.keyCount, c.spareCount = keyCapacity, 3 }, func(s *script) {
-		s.upload, s.clients.usesServerClocks = s.newUpload(), true
+		s.upload = s.newUpload()
 		for range 2 {
 			s.requireOutcome(s.sendRequest(0, s.upload.drawRequest()), outcomeSuccess)
 		}

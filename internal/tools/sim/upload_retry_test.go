@@ -13,7 +13,6 @@ import (
 func runRetryScript(t *testing.T, body func(s *script, u *upload, kind requestKind)) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		runUploadScript(t, func(s *script, u *upload) {
-			s.enableReservations()
 			body(s, u, kind)
 		})
 	}
@@ -98,7 +97,6 @@ func TestDateUpdateKeepsTheFenceOfARetriedCompletion(t *testing.T) {
 	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
 		s.requireOutcome(s.sendRequest(0, u.newCompletion(true)), outcomeSuccess)
 		selfCopy := s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, false)
-		selfCopy.usesFormat3 = true
 		dateCommits := s.hold(func(m *message) bool {
 			if !commitsTo(allSlots)(m) {
 				return false
@@ -150,7 +148,6 @@ func (s *script) requireHeadersAfterRepair(expected *clientRequest) {
 func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
 	for _, reservesNewerVersion := range []bool{false, true} {
 		runUploadScript(t, func(s *script, u *upload) {
-			s.enableReservations()
 			s.decideWithoutCommit()
 			s.stepServerClocks(time.Minute)
 			_, links := s.holdClaimedWrite()
@@ -178,7 +175,6 @@ func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
 //mutation:requires a retry reserves its date before it reads the key
 func TestRunningRetryWithWrongClocksUndoesNoHeaderUpdate(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		s.enableReservations()
 		s.decideWithoutCommit()
 		s.stepServerClocks(time.Minute)
 		retry, links := s.holdClaimedWrite()

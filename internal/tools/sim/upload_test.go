@@ -12,7 +12,7 @@ import (
 // runUploadScript is runEmptyScript with an upload that has its part.
 func runUploadScript(t *testing.T, body func(s *script, u *upload)) {
 	runConfiguredScript(t, func(c *config) { c.keyCount = keyCapacity }, func(s *script) {
-		s.upload, s.clients.usesServerClocks = s.newUpload(), true
+		s.upload = s.newUpload()
 		for range 2 {
 			s.requireOutcome(s.sendRequest(0, s.upload.drawRequest()), outcomeSuccess)
 		}
@@ -72,8 +72,8 @@ func TestRepeatedCompletionAfterReclaim(t *testing.T) {
 func TestCompletionIsRepeatedAfterItsFragmentsWereCollected(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.decideWithoutCommit()
-		s.requireConvergence()
-		require.Zero(s.t, s.findFragments(u.write))
+		s.enableRepair()
+		s.waitUntil("the fragments are collected", func() bool { return s.findFragments(u.write) == 0 })
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
 		s.requireConvergence()
 		s.requireData(u.write)

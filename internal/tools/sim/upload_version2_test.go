@@ -1,37 +1,30 @@
 package sim
 
 import (
-	"math"
 	"testing"
 
 	"ecstore/internal/protocol"
 )
 
-// runVersion2UploadScript is runUploadScript in a cluster that stays at version 2, where no request resolves a claim.
-func runVersion2UploadScript(t *testing.T, body func(s *script, u *upload)) {
+func TestRetryCompletesAnUploadWithAClaimOfFormat2(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		u.upgradedAt = math.MaxInt64
-		body(s, u)
-	})
-}
-
-func TestInterruptedCompletionExcludesAbortAtVersion2(t *testing.T) {
-	runVersion2UploadScript(t, func(s *script, u *upload) {
 		s.decideWithoutCommit()
-		s.requireConvergence()
-		s.requireFailure(s.sendRequest(1, u.newAbort()), protocol.ErrOtherCompletion)
+		s.storeClaimInFormat2()
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
 		s.requireConvergence()
 		s.requireData(u.write)
 	})
 }
 
-//mutation:requires a conditional completion takes effect once
-func TestRepeatedConditionalCompletionUndoesNoDeleteAtVersion2(t *testing.T) {
+// The completion is in no list of decisions, because version 2 had none.
+func TestRepeatedConditionalCompletionOfVersion2UndoesNoDelete(t *testing.T) {
 	for _, isReclaimed := range []bool{false, true} {
-		runVersion2UploadScript(t, func(s *script, _ *upload) {
+		runUploadScript(t, func(s *script, _ *upload) {
 			s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
-			if s.change(0, requestDelete); isReclaimed {
+			s.storeClaimInFormat2()
+			s.eraseDecisions()
+			s.change(0, requestDelete)
+			if isReclaimed {
 				s.requireConvergence()
 			}
 			s.requireFailure(s.beginCreatingCompletion(), protocol.ErrSuperseded)

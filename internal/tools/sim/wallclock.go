@@ -32,19 +32,9 @@ func (c *cluster) stepServerClocks(step time.Duration) {
 	}
 }
 
-// getOrderWindow returns how long after a failure a change must begin to prevail. That is version2Window without reservations.
-func (c *cluster) getOrderWindow(version2Window time.Duration) time.Duration {
-	if c.clients.usesReservations {
-		return 0
-	}
-	return version2Window
-}
-
 func (r *clientRequest) getOrigin() protocol.Origin {
-	c := r.cluster
-	usesFormat3 := !c.omitsDecisions && (c.upload == nil || c.now >= c.upload.upgradedAt)
-	origin := protocol.Origin{UsesServerClocks: c.clients.usesServerClocks, UsesReservations: c.clients.usesReservations, UsesFormat3: usesFormat3, UsesFormat4: r.proxy.usesFormat4(), WallNanos: r.proxy.getWallNanos(), Client: r}
-	if isExpiry := r.kind == requestDelete && r.condition != nil && r.condition.tags != 0; isExpiry && origin.UsesServerClocks {
+	origin := protocol.Origin{UsesFormat4: r.proxy.usesFormat4(), WallNanos: r.proxy.getWallNanos(), Client: r}
+	if isExpiry := r.kind == requestDelete && r.condition != nil && r.condition.tags != 0; isExpiry {
 		origin.WallNanos = 0
 	}
 	return origin
@@ -68,23 +58,22 @@ func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
 }
 
 // checkFailedChanges requires that the first commit of r, of the state id, sorts after every change of its
-// key that its client has stopped waiting for before r began, by more than getOrderWindow.
+// key that its client has stopped waiting for before r began.
 func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
-	if r.sentID = *id; !r.cluster.clients.usesServerClocks || id.Version.IsZero() {
+	if r.sentID = *id; id.Version.IsZero() {
 		return
 	}
-	window := r.cluster.getOrderWindow(failedChangeWindow)
 	for _, earlier := range r.key.history {
-		if earlier.hasEndedBefore(r, window) && earlier.outranks(r) {
-			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began more than %v after its end", earlier, r, window)
+		if earlier.hasEndedBefore(r) && earlier.outranks(r) {
+			r.cluster.fail(CheckLinearizability, "%v sorts after %v, which began after its end", earlier, r)
 		}
 	}
 }
 
-// hasEndedBefore reports whether the client of r stopped waiting over window before later began.
-func (r *clientRequest) hasEndedBefore(later *clientRequest, window time.Duration) bool {
-	return r.outcome != outcomePending && r.ended+window < later.started ||
-		r.disconnectsAt != 0 && r.disconnectsAt+window < later.started
+// hasEndedBefore reports whether the client of r stopped waiting before later began.
+func (r *clientRequest) hasEndedBefore(later *clientRequest) bool {
+	return r.outcome != outcomePending && r.ended < later.started ||
+		r.disconnectsAt != 0 && r.disconnectsAt < later.started
 }
 
 func (r *clientRequest) outranks(later *clientRequest) bool {

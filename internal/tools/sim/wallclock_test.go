@@ -11,7 +11,7 @@ import (
 // first, which then fails on two slots. Those stay hidden during the change of laterKind.
 func runWithFastClock(t *testing.T, slots protocol.SlotSet, kind, laterKind requestKind) {
 	runScript(t, func(s *script) {
-		s.clients.usesServerClocks, s.config.rotatesSlots, s.proxies[0].wallSkew = true, false, time.Minute
+		s.config.rotatesSlots, s.proxies[0].wallSkew = false, time.Minute
 		s.forEachHolder(slots, func(holder *server) { holder.wallSkew = time.Minute })
 		s.setLag(allSlots&^slots, 2*time.Millisecond)
 		s.interrupt(kind, allSlots, span(0, 1))

@@ -114,7 +114,8 @@ func TestReadThatOverlapsWriteSendsNoProbe(t *testing.T) {
 		require.Equal(s.t, v2.id, r.observedData)
 		require.Less(s.t, r.ended-r.started, timing.GetReplyTimeout())
 		for _, call := range r.driver.calls {
-			require.False(s.t, call.request.Verify)
+			// The first request to a slot verifies if a hedge has left no budget for a probe.
+			require.False(s.t, call.request.Verify && call.tag != 0)
 		}
 	})
 }

@@ -16,8 +16,6 @@ import (
 type Catalog struct {
 	// IsDisconnected makes HasLease false.
 	IsDisconnected atomic.Bool
-	// IsUpgradePending makes the cluster version 1.
-	IsUpgradePending atomic.Bool
 
 	accessKeys sync.Map // ID to *catalog.AccessKey
 	buckets    sync.Map // name to *catalog.Bucket
@@ -131,12 +129,7 @@ func (c *Catalog) WaitForAllProxies(context.Context) error { return nil }
 func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }
 
 // GetClusterVersion implements catalog.Catalog.
-func (c *Catalog) GetClusterVersion() format.Version {
-	if c.IsUpgradePending.Load() {
-		return format.Version1
-	}
-	return format.Latest
-}
+func (c *Catalog) GetClusterVersion() format.Version { return format.Latest }
 
 // IsConfirmationPending implements catalog.Catalog.
 func (c *Catalog) IsConfirmationPending() bool { return false }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
@@ -155,9 +154,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 		return attributes, err
 	}
 	attributes.UploadDigest = digest
-	if store.GetClusterVersion() >= format.Version2 {
-		attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
-	}
+	attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
 	request := object.ComposeRequest{
 		Key: u.Key, Client: completion.Client, Condition: completion.Condition, RecordKey: u.formatRecordKey(),
 		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders, GetDate: metadata.GetDate,

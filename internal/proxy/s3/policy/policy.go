@@ -18,12 +18,7 @@ const MaxSize = 20 << 10
 // Policy is a parsed policy. The zero Policy grants nothing.
 type Policy struct {
 	grants []grant
-	// namedActions includes those that apply to no Resource of their statement.
-	namedActions Action
 }
-
-// Names reports whether a statement has one of actions.
-func (p *Policy) Names(actions Action) bool { return p.namedActions&actions != 0 }
 
 // grant allows actions on the subjects that match every condition.
 type grant struct {
@@ -96,9 +91,6 @@ func Parse(bucketName, document string) (*Policy, error) {
 			return nil, err
 		}
 		policy.grants = append(policy.grants, grants...)
-		for _, name := range statement.Action {
-			policy.namedActions |= grantableActions[strings.ToLower(name)]
-		}
 	}
 	return policy, nil
 }
