@@ -20,6 +20,7 @@ const copyProgressInterval = 30 * time.Second
 
 func newCopyCommand() *cobra.Command {
 	job := &bucketcopy.Job{}
+	var inventoryPath string
 	command := &cobra.Command{
 		Use:   "copy SOURCE DESTINATION",
 		Short: "Copy a bucket or a Swift container with its metadata and tags",
@@ -28,11 +29,22 @@ func newCopyCommand() *cobra.Command {
 A location is http[s]://HOST[:PORT]/BUCKET[/PREFIX]. The source may also be swift:CONTAINER[/PREFIX].
 
 The destination's credentials are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_DEFAULT_REGION. An S3 source has
-the same variables with the prefix SOURCE_, and Swift has those of its own client, OS_* or ST_*.`,
+the same variables with the prefix SOURCE_, and Swift has those of its own client, OS_* or ST_*.
+
+MinIO does not list the keys under "14/" if it also has an object "14". Name such keys with --keys-from, or state with
+--trust-listing that there are none. From MinIO, --delete requires one of the two.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, locations []string) error {
 			if job.Concurrency < 1 {
 				return fmt.Errorf("--concurrency is %d, and must be at least 1", job.Concurrency)
+			}
+			if command.Flags().Changed("keys-from") {
+				inventory, err := bucketcopy.OpenInventory(inventoryPath)
+				if err != nil {
+					return fmt.Errorf("--keys-from: %w", err)
+				}
+				defer inventory.Close()
+				job.Inventory = inventory
 			}
 			if err := openCopyLocations(command.Context(), job, locations[0], locations[1]); err != nil {
 				return err
@@ -42,6 +54,8 @@ the same variables with the prefix SOURCE_, and Swift has those of its own clien
 	}
 	command.Flags().IntVar(&job.Concurrency, "concurrency", 64, "keys in progress at once")
 	command.Flags().BoolVar(&job.DeleteExtraKeys, "delete", false, "delete the destination's keys that the source lacks")
+	command.Flags().StringVar(&inventoryPath, "keys-from", "", "also copy the keys in `FILE`, which has one whole key of the source on each line")
+	command.Flags().BoolVar(&job.TrustsListing, "trust-listing", false, "accept the listing of a MinIO source as complete")
 	return command
 }
 
@@ -78,6 +92,9 @@ func runCopyJob(command *cobra.Command, job *bucketcopy.Job) error {
 			printCopySummary(command.ErrOrStderr(), job.GetSummary())
 		case err := <-result:
 			printCopySummary(command.OutOrStdout(), job.GetSummary())
+			for _, warning := range job.GetWarnings() {
+				fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+			}
 			return err
 		}
 	}

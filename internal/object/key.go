@@ -60,6 +60,10 @@ func FormatRevocationKey(accessKeyID string) string {
 // FormatDeletionKey returns the store key of the record that the bucket whose keys start with keyPrefix has been deleted.
 func FormatDeletionKey(keyPrefix string) string { return mirrorNamespace + "/deleted/" + keyPrefix }
 
+// FormatCopyRunsKey returns the store key of the record of the copy runs that write to the bucket with this name. It is
+// a catalog key, which full disks still accept, because a run may be needed to free their space.
+func FormatCopyRunsKey(bucket string) string { return mirrorNamespace + "/copy-runs/" + bucket }
+
 // IsCatalogKey reports whether key is that of a copy of a catalog change.
 func IsCatalogKey(key string) bool { return strings.HasPrefix(key, mirrorNamespace) }
 

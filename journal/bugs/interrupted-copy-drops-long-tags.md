@@ -6,10 +6,19 @@
 
 **Cause.** Tags above 3 KiB followed the upload in a second request, which the signal canceled.
 
-**Fix.** An upload to ecstore carries up to 20 KiB of tags and headers. After a 400 or 431 for such a head, the run returns to two requests. The second is now retried, and outlasts a signal by up to a minute.
-At first any 400 had that effect, also one object's `InvalidTag`, as a tester found by reading the code. A 400 with a request ID now fails only its object.
+**First fix, since removed.** An upload to ecstore carried up to 20 KiB of tags and headers in its head, and fell back to two requests after a 400 or 431. The second request was retried,
+and outlasted a signal by up to a minute. A run that was killed, or that missed the reply to its upload, still left a copy without tags.
 
-**Open.** With two requests, a run that is killed, or that misses the reply to its upload, still leaves a copy without tags. S3 has no other way to send tags with the bytes.
-Uploading to a temporary key and copying from there would be atomic, but would leave that key in the backup instead. It was not tried.
+**Fix.** No run publishes bytes and tags in two requests. For tags and headers above 3 KiB:
 
-**Tests.** `TestGuides/long-tags`, `TestGuides/canceled-tags`, `TestOnlyARefusedHeadDefersTheTagsOfLaterObjects`, and the expected failure `TestKnownIssueFailedCopyLeavesAnObjectWithoutItsTags`.
+| Destination | Method |
+|---|---|
+| ecstore at cluster version 4 | The tags precede the bytes in the body, and `X-Ecstore-Tagging-Length` has their length |
+| Any other, up to 5 GiB | The run uploads and tags a temporary key, and publishes it with a conditional CopyObject |
+| Any other, above 5 GiB | The tags go into the head of CreateMultipartUpload, and the key fails if the store refuses that |
+
+Keeping the two requests above 5 GiB was rejected, because it would have kept the loss and its retry code for a case that a failed key reports well enough.
+
+**Cost.** In another store, such an object takes four requests instead of two, and the store copies its bytes once more. A killed run leaves the temporary key for a day.
+
+**Tests.** `TestGuides/long-tags`, `TestGuides/minio/long-tags`, `TestTagsPrecedeTheBytesInTheBody`.

@@ -2,6 +2,7 @@ package guides
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/testutil/knownissue"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -60,35 +60,80 @@ func testCopyOfAConstantlyChangingKey(t *testing.T, cluster *devclustertest.Clus
 	}
 }
 
-func TestKnownIssueCopyIsOlderThanItsRun(t *testing.T) {
-	cluster := devclustertest.Start(t, devclustertest.Options{})
-	t.Run("earlier run fails after a delayed write", func(t *testing.T) {
-		t.Parallel()
-		source, destination := createOutdatedCopy(t, cluster, "failed-run")
-		var hasWritten atomic.Bool
-		location := startFilter(t, destination, func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodPut && !hasWritten.Swap(true) {
+// hookedBody calls beforeLastByte once the relay has forwarded all other bytes of a request's body.
+type hookedBody struct {
+	io.ReadCloser
+	unreadLength   int64
+	beforeLastByte func()
+}
+
+func (b *hookedBody) Read(buffer []byte) (int, error) {
+	if b.unreadLength == 1 {
+		b.beforeLastByte()
+	} else if b.unreadLength > 1 {
+		buffer = buffer[:min(int64(len(buffer)), b.unreadLength-1)]
+	}
+	count, err := b.ReadCloser.Read(buffer)
+	b.unreadLength -= int64(count)
+	return count, err
+}
+
+// While a write of the first run is delayed, the source returns to the destination's state, and a second run finds
+// nothing to do. The first run then fails, so no comparison of it follows that write.
+func testDelayedWriteOfASupersededRun(t *testing.T, cluster *devclustertest.Cluster) {
+	for name, c := range map[string]struct {
+		changeSource func(source bucket)
+		delaysBody   bool
+	}{
+		"tags":   {changeSource: func(source bucket) { source.putTaggedTile(1) }},
+		"body":   {changeSource: func(source bucket) { source.putObject("tile", make([]byte, 1<<20), s3.PutObjectInput{}) }, delaysBody: true},
+		"delete": {changeSource: func(source bucket) { source.deleteObject("tile") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, destination := createOutdatedCopy(t, cluster, "superseded-"+name)
+			source.putObject("other", nil, s3.PutObjectInput{})
+			destination.putObject("other", nil, s3.PutObjectInput{})
+			c.changeSource(source)
+			runSecondCopy := func() {
 				source.putTaggedTile(0)
-				requireCopy(t, source, destination, `1 unchanged`)
-				return false
+				requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 2 unchanged`)
 			}
-			return hasWritten.Load() && answerStatus(http.StatusForbidden)(w)
+			var hasWritten atomic.Bool
+			location := startFilter(t, destination, func(w http.ResponseWriter, r *http.Request) bool {
+				isWrite := r.Method == http.MethodPut || r.Method == http.MethodDelete
+				if !isWrite || hasWritten.Swap(true) {
+					return hasWritten.Load() && answerStatus(http.StatusForbidden)(w)
+				}
+				if c.delaysBody {
+					r.Body = &hookedBody{ReadCloser: r.Body, unreadLength: r.ContentLength, beforeLastByte: runSecondCopy}
+				} else {
+					runSecondCopy()
+				}
+				return false
+			})
+			output, err := runCopy(t, formatCopyCredentials(source, destination), "--delete", source.formatLocation(), location)
+			require.Error(t, err, output)
+			require.True(t, hasWritten.Load(), output)
+			require.Equal(t, source.readObjects(), destination.readObjects())
 		})
-		output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), location)
-		require.Error(t, err, output)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, source.readObjects(), destination.readObjects()) })
+	}
+}
+
+// The deleted version cannot be read, and a run without --delete keeps the last copy of every deleted key.
+func testCopyKeepsAKeyThatIsDeletedDuringTheRun(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createOutdatedCopy(t, cluster, "deleted")
+	expected := destination.readObjects()
+	location := startInterceptor(t, source, matchMethod(http.MethodHead), func(http.ResponseWriter) bool {
+		source.deleteObject("tile")
+		return false
 	})
-	t.Run("key is deleted during the run", func(t *testing.T) {
-		t.Parallel()
-		source, destination := createOutdatedCopy(t, cluster, "deleted")
-		expected := source.readObjects()["tile"]
-		location := startInterceptor(t, source, matchMethod(http.MethodGet), func(http.ResponseWriter) bool {
-			_, err := source.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &source.name, Key: new("tile")})
-			assert.NoError(t, err)
-			return false
-		})
-		output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
-		require.NoError(t, err, output)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, destination.readObjects()["tile"]) })
-	})
+	output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
+	require.NoError(t, err, output)
+	require.Equal(t, expected, destination.readObjects())
+}
+
+func (b bucket) deleteObject(key string) {
+	_, err := b.client.DeleteObject(b.t.Context(), &s3.DeleteObjectInput{Bucket: &b.name, Key: &key})
+	assert.NoError(b.t, err)
 }

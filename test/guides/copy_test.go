@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
-	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -19,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/bucketcopy"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -84,17 +82,8 @@ func checkRepeatedCopies(t *testing.T, source, destination bucket) {
 	require.NoError(t, err)
 	requireCopy(t, source, destination, `^2 copied .* 2 re-tagged, 4 unchanged, 0 deleted`)
 	require.Contains(t, destination.readObjects(), unusualKeys[2])
-	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, "--delete")
+	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, "--delete", "--trust-listing")
 	require.Equal(t, source.readObjects(), destination.readObjects())
-}
-
-func testMigrationFromMinIO(t *testing.T, cluster *devclustertest.Cluster) {
-	port := testport.Reserve(t, 1)
-	endpoint := fmt.Sprintf("http://127.0.0.1:%d", port)
-	startServer(t, endpoint+"/minio/health/cluster", []string{"MINIO_ROOT_USER=migration", "MINIO_ROOT_PASSWORD=migration", "MINIO_BROWSER=off", "MINIO_UPDATE=off"},
-		"minio", "server", "--quiet", "--address", strings.TrimPrefix(endpoint, "http://"), t.TempDir())
-	minio := cluster.NewS3ClientWithKey(0, "migration", "migration", func(options *s3.Options) { options.BaseEndpoint = &endpoint })
-	checkRepeatedCopies(t, createBucket(t, minio, "tiles"), createBucket(t, cluster.NewS3Client(0), "from-minio"))
 }
 
 func testBackup(t *testing.T, cluster *devclustertest.Cluster) {

@@ -15,14 +15,23 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/testutil/testparallel"
 	"ecstore/internal/tools/devcluster/devclustertest"
 	"ecstore/test/clients"
 )
 
+// concurrentTestCount exceeds the processors, because most tests here only wait for the start delay of `ecstore copy`.
+const concurrentTestCount = 24
+
+func TestMain(m *testing.M) {
+	testparallel.SetLimit(concurrentTestCount)
+	m.Run()
+}
+
 func TestGuides(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{})
 	for name, run := range map[string]func(*testing.T, *devclustertest.Cluster){
-		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testMigrationFromMinIO, "swift": testMigrationFromSwift,
+		"cdn": testCDN, "cdn-silent": testCDNWithSilentProxy, "minio": testCopyWithMinIO, "swift": testMigrationFromSwift,
 		"backup": testBackup, "parts": testCopyInParts, "refusals": testCopyRefusals, "faulty": testCopyFromFaultySource,
 		"marker": testCopyOfDirectoryMarker, "overlap": testCopyBetweenEndpointsOfOneStore, "limits": testCopyOfObjectsAtTheLimits,
 		"spaces": testCopyKeepsUnicodeSpaces, "other-keys": testRestoreBesideOtherKeys, "unlisted": testCopyOfAKeyThatTheListingMisses, "unreadable": testCopyReplacesAnUnreadableObject,
@@ -32,7 +41,8 @@ func TestGuides(t *testing.T) {
 		"entries": testCopyOfManyMetadataEntries, "no-space": testCopyDoesNotRetryAFullDestination, "canceled": testCanceledCopyAbortsItsUpload,
 		"swift-metadata": testCopyFromSwiftReplicaWithOldMetadata, "swift-segments": testCopyFromSwiftReplicaWithOldSegment,
 		"swift-names": testCopyFromSwiftReplicaWithOldNames, "swift-headers": testCopyFromSwiftReplicaWithOldHeaders, "swift-type-conflict": testCopyFromSwiftWithContentTypeConflict,
-		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign, "long-tags": testCopyUploadsLongTagsWithTheBytes, "canceled-tags": testCanceledCopyFinishesItsTags,
+		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign, "long-tags": testCopyUploadsLongTagsWithTheBytes,
+		"superseded": testDelayedWriteOfASupersededRun, "deleted": testCopyKeepsAKeyThatIsDeletedDuringTheRun,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

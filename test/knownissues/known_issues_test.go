@@ -22,7 +22,7 @@ const (
 	portsPerScript = 400
 )
 
-var runsKnownIssues = flag.Bool("known-issues", false, "run testdata/issue_*.py, which need Debian's python3-boto3 and MinIO")
+var runsKnownIssues = flag.Bool("known-issues", false, "run testdata/issue_*.py, which need Debian's python3-boto3")
 
 // A script passes if its own check of the promise fails. It is skipped if its bug does not show, as a race may not, and
 // any other outcome fails.

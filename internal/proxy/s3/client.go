@@ -43,15 +43,25 @@ var (
 )
 
 // IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
-// is also true once the access key has been revoked or has expired, and while the catalog is unconfirmed.
+// is also true while checkAuthorization fails.
 func (r *request) IsDisconnected() bool {
 	if r.Exchange.IsDisconnected() {
 		return true
-	} else if r.recheckAccessKey(canceledContext) == nil {
-		return false
 	}
-	r.hasFailedKeyCheck.Store(true)
-	return true
+	err := r.checkAuthorization()
+	if err != nil {
+		r.refusal.Store(new(err))
+	}
+	return err != nil
+}
+
+// checkAuthorization fails once the access key has been revoked or has expired, once the copy run of the request has
+// been superseded, and while either is unconfirmed. It does not block.
+func (r *request) checkAuthorization() error {
+	if r.recheckAccessKey(canceledContext) != nil {
+		return convertCatalogError(errKeyUnconfirmed)
+	}
+	return r.copyRunGuard.Check()
 }
 
 // PollProbe implements protocol.ProbedClient. Once the probes have used up the start of the status line, a response with
@@ -82,7 +92,7 @@ func (r *request) PollProbe(startTime *time.Duration, maxProofAge time.Duration)
 
 // IsAuthorizationPending implements coordinator.AuthorizedClient.
 func (r *request) IsAuthorizationPending() bool {
-	return r.accessKey != nil && r.config.Catalog.IsConfirmationPending()
+	return r.copyRunGuard.IsRenewalPending() || r.accessKey != nil && r.config.Catalog.IsConfirmationPending()
 }
 
 // isAbandoned is IsDisconnected for a caller that may block.
@@ -119,13 +129,13 @@ func (r *request) recheckAccessKey(ctx context.Context) error {
 	return checkExpiry(accessKey, r.config.Now())
 }
 
-// explainAbandonment replaces object.ErrAbandoned if the access key or the deadline has caused it.
+// explainAbandonment replaces object.ErrAbandoned if the client is still connected.
 func (r *request) explainAbandonment(err error) error {
 	if errors.Is(err, object.ErrAbandoned) {
 		if keyError := r.recheckAccessKey(context.Background()); keyError != nil {
 			return keyError
-		} else if r.hasFailedKeyCheck.Load() {
-			return convertCatalogError(errKeyUnconfirmed)
+		} else if refusal := r.refusal.Load(); refusal != nil {
+			return *refusal
 		} else if r.hasAwaitedProbe.Load() && !r.Exchange.IsDisconnected() {
 			return errProbeUnanswered
 		}

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
 )
@@ -37,6 +38,8 @@ func classifyError(err error) *s3err.Error {
 		return errSlowDown
 	case errors.Is(err, object.ErrUndecided):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "the outcome of the conditional write is unknown; read the object before a retry"}
+	case errors.Is(err, copyrun.ErrSuperseded):
+		return &s3err.Error{Code: s3err.CopyRunSuperseded, Message: "a copy run that covers the key has started after the token of this write; get the newest token, and read the source again"}
 	case errors.Is(err, errProbeUnanswered):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "the proxy could not confirm in time that the client is still connected; retry with backoff"}
 	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):

@@ -28,6 +28,12 @@ func (s *Server) createMultipartUpload(r *request) (err error) {
 	if record.Headers, record.Tags, err = r.extractRegisters(); err != nil {
 		return err
 	}
+	if r.hasBodyTags() {
+		record.Tags, err = r.readUploadTags()
+		if err != nil {
+			return err
+		}
+	}
 	if record.Algorithm, err = r.getChecksumAlgorithm(); err != nil {
 		return err
 	}

@@ -24,6 +24,9 @@ func (s *Server) putObject(r *request) error {
 		return err
 	}
 	body, err := r.openUpload()
+	if err == nil && r.hasBodyTags() {
+		tags, err = r.readBodyTags(body)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -49,6 +50,8 @@ type request struct {
 	hasWaitedForFIN bool
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
+	// copyRunGuard is nil unless the request is a write with the token of a copy run.
+	copyRunGuard *copyrun.Guard
 	// isLongOperation is set by startHeartbeat, even if the response cannot have heartbeats.
 	isLongOperation bool
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
@@ -60,8 +63,8 @@ type request struct {
 	// memory is the part of budget that the request holds.
 	budget *transfer.Budget
 	memory transfer.Reservation
-	// hasFailedKeyCheck says that IsDisconnected has returned true for a connected client.
-	hasFailedKeyCheck atomic.Bool
+	// refusal, if not nil, is the reason for which IsDisconnected has returned true for a connected client.
+	refusal atomic.Pointer[error]
 	// probeMutex serializes PollProbe for the concurrent changes of DeleteObjects. hasAwaitedProbe says that one has lacked a proof.
 	probeMutex      sync.Mutex
 	hasAwaitedProbe atomic.Bool

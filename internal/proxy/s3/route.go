@@ -34,6 +34,8 @@ type operation struct {
 	action policy.Action
 	// conditions has the preconditions of a write.
 	conditions conditionHeaders
+	// acceptsBodyTags says that the body may start with the tags of a new object.
+	acceptsBodyTags bool
 	// isFrequent marks the operations of the peak load. Their handlers must not retain a string of the request.
 	isFrequent bool
 	// index is the position in operations.
@@ -51,7 +53,7 @@ var (
 // operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
 	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
-	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, isFrequent: true},
+	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, acceptsBodyTags: true, isFrequent: true},
 	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObject, isFrequent: true},
 	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
 	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, conditions: acceptsIfMatch},
@@ -62,7 +64,7 @@ var operations = []*operation{
 	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL, action: policy.GetObjectACL},
 	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL, action: policy.PutObject},
 
-	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload, action: policy.PutObject},
+	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload, action: policy.PutObject, acceptsBodyTags: true},
 	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart, action: policy.PutObject},
 	{name: "UploadPartCopy", route: route{objectLevel, "PUT", "uploadId+copy"}, handle: (*Server).uploadPartCopy, action: policy.PutObject},
 	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
@@ -74,6 +76,8 @@ var operations = []*operation{
 	{name: "ListObjectsV2", route: route{bucketLevel, "GET", "list-type"}, handle: (*Server).listObjectsV2, action: policy.ListBucket},
 	{name: "ListObjectVersions", route: route{bucketLevel, "GET", "versions"}, handle: (*Server).listObjectVersions, action: policy.ListVersions},
 	{name: "DeleteObjects", route: route{bucketLevel, "POST", "delete"}, handle: (*Server).deleteObjects, action: policy.SubmitDeletions},
+	{name: "StartCopyRun", route: route{bucketLevel, "POST", copyRunName}, handle: (*Server).startCopyRun, action: policy.PutObject},
+	{name: "GetCopyRun", route: route{bucketLevel, "GET", copyRunName}, handle: (*Server).getCopyRun, action: policy.PutObject},
 
 	{name: "ListBuckets", route: route{serviceLevel, "GET", ""}, handle: (*Server).listBuckets},
 	{name: "CreateBucket", route: createBucketRoute, handle: (*Server).createBucket, action: policy.CreateBucket | policy.RepeatCreateBucket},
@@ -116,7 +120,7 @@ func isSubresource(name string) bool {
 		"metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
 		"notification", "object-lock", "ownershipControls", "policy", "policyStatus", "publicAccessBlock",
 		"renameObject", "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
-		"torrent", "uploadId", "uploads", "versioning", "versions", "website":
+		"torrent", "uploadId", "uploads", "versioning", "versions", "website", copyRunName:
 		return true
 	}
 	return false

@@ -178,6 +178,9 @@ func (s *Server) dispatch(r *request) error {
 		if err := s.parseWriteCondition(r); err != nil {
 			return err
 		}
+		if err := s.openCopyRunGuard(r); err != nil {
+			return err
+		}
 		// A handler that reads a body confirms the client after it.
 		if r.ContentLength == 0 || r.Method == "DELETE" || r.hasCopySource() {
 			if err := r.confirmClient(); err != nil {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/proxy/s3/sigv4"
 )
 
 const (
@@ -70,6 +72,9 @@ func (r *request) checkHeader(header httpserver.Header) error {
 		}
 	case "x-amz-object-lock-legal-hold":
 		isSupported = header.Value == "OFF"
+	case sigv4.TaggingLengthHeader:
+		// Below version 4, an older proxy would store the tags as a part of the object.
+		isSupported = r.operation.acceptsBodyTags && r.config.Store.GetClusterVersion() >= format.Version4
 	case "content-range":
 		isSupported = !r.isWrite()
 	case "x-amz-storage-class":

@@ -51,6 +51,8 @@ type Source interface {
 // Summary counts the keys of one run by their outcome.
 type Summary struct {
 	Copied, Retagged, Unchanged, Deleted, Failed, CopiedBytes int64
+	// FoundInventoryKeys and AbsentInventoryKeys count the inventory's keys that the source has and lacks.
+	FoundInventoryKeys, AbsentInventoryKeys int64
 }
 
 // Job is one run.
@@ -60,11 +62,19 @@ type Job struct {
 	Concurrency int
 	// DeleteExtraKeys removes the destination's keys that the source lacks.
 	DeleteExtraKeys bool
+	// Inventory, if not nil, names keys that are copied even if the source does not list them.
+	Inventory *Inventory
+	// TrustsListing says that the source lists all its keys, even if it is MinIO.
+	TrustsListing bool
 	// ReportFailure is called, one call at a time, for each key that is given up.
 	ReportFailure func(key string, err error)
 
 	mutex   sync.Mutex
 	summary Summary
+	// mayOmitKeys says that the source is MinIO, and the run has neither Inventory nor TrustsListing.
+	mayOmitKeys bool
+	// absentKeyExample is one of the AbsentInventoryKeys.
+	absentKeyExample string
 }
 
 // GetSummary may be called while the job runs.
@@ -80,41 +90,32 @@ func (j *Job) addSummary(other Summary) {
 	s := &j.summary
 	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
 	s.Deleted, s.CopiedBytes = s.Deleted+other.Deleted, s.CopiedBytes+other.CopiedBytes
+	s.FoundInventoryKeys += other.FoundInventoryKeys
+	s.AbsentInventoryKeys += other.AbsentInventoryKeys
 }
 
 // Run continues after a key fails, and then returns an error at the end.
 func (j *Job) Run(ctx context.Context) error {
-	startTimer := time.NewTimer(startDelay)
-	if err := checkPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
+	if err := j.startRun(ctx); err != nil {
 		return err
-	}
-	if err := j.Destination.checkAccess(ctx); err != nil {
-		return fmt.Errorf("destination: %w", err)
-	}
-	if source, isBucket := j.Source.(*Bucket); isBucket {
-		if err := checkOverlap(ctx, source, j.Destination); err != nil {
-			return err
-		}
-	}
-	select {
-	case <-startTimer.C:
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 	sourceKeys, destinationKeys := j.Source.listKeys(ctx, "", listingPageSize), j.Destination.listKeys(ctx, "", listingPageSize)
 	// The source's listing misses a key that is deleted and written again, so the destination's keys are always examined too.
-	if !j.DeleteExtraKeys {
-		if _, err := j.processKeys(ctx, j.mergeKeys(sourceKeys, destinationKeys), j.copyKey); err != nil {
-			return err
-		}
-	} else {
+	if j.DeleteExtraKeys {
 		sourceKeyCount, err := j.processKeys(ctx, sourceKeys, j.copyKey)
 		if err != nil {
 			return fmt.Errorf("list the source: %w", err)
 		}
-		if sourceKeyCount == 0 {
+		if sourceKeyCount == 0 && j.Inventory == nil {
 			return errors.New("the source has no keys other than directory markers, so nothing was deleted: check its bucket and prefix")
 		}
+	} else if _, err := j.processKeys(ctx, j.mergeKeys(sourceKeys, destinationKeys), j.copyKey); err != nil {
+		return err
+	}
+	if err := j.copyInventory(ctx); err != nil {
+		return err
+	}
+	if j.DeleteExtraKeys {
 		if _, err := j.processKeys(ctx, destinationKeys, j.deleteExtraKey); err != nil {
 			return fmt.Errorf("list the destination: %w", err)
 		}
@@ -123,6 +124,35 @@ func (j *Job) Run(ctx context.Context) error {
 		return fmt.Errorf("%d keys failed", failedCount)
 	}
 	return nil
+}
+
+// startRun checks the locations, and returns once the writes of earlier runs can no longer undo a comparison.
+func (j *Job) startRun(ctx context.Context) error {
+	startTime := time.Now()
+	if err := checkPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
+		return err
+	}
+	if _, err := j.Destination.readFirstPage(ctx); err != nil {
+		return fmt.Errorf("destination: %w", err)
+	}
+	if source, isBucket := j.Source.(*Bucket); isBucket {
+		if err := checkOverlap(ctx, source, j.Destination); err != nil {
+			return err
+		}
+		if err := j.checkListing(ctx, source); err != nil {
+			return err
+		}
+	}
+	fenceDelay, err := j.Destination.registerRun(ctx)
+	if err != nil {
+		return fmt.Errorf("register the run with the destination: %w", err)
+	}
+	select {
+	case <-time.After(max(fenceDelay, startDelay-time.Since(startTime))):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // checkPrefixes refuses to replace a prefix that ends within a path segment: the destination "monday" would
@@ -177,7 +207,13 @@ func (j *Job) mergeKeys(sourceKeys, destinationKeys iter.Seq2[string, error]) it
 // keyOperation is one attempt. It resets timer, which cancels ctx, if it needs more than requestTimeout.
 type keyOperation func(ctx context.Context, key string, timer *time.Timer) (Summary, error)
 
-// processKeys counts the keys that are neither directory markers nor probes of a killed run.
+// isDataKey is false for a directory marker, and for a key that a killed run has left.
+func isDataKey(key string) bool {
+	_, isTemporary := parseTemporaryKey(key)
+	return key != "" && !strings.HasSuffix(key, "/") && !strings.Contains(key, probeName) && !isTemporary
+}
+
+// processKeys counts the keys for which isDataKey is true.
 func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], operation keyOperation) (keyCount int64, _ error) {
 	retrier := &overloadRetrier{changed: sync.NewCond(new(sync.Mutex))}
 	var workers errgroup.Group
@@ -187,7 +223,7 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return keyCount, err
 		}
-		if key != "" && !strings.HasSuffix(key, "/") && !strings.Contains(key, probeName) {
+		if isDataKey(key) {
 			keyCount++
 		}
 		workers.Go(func() error {
@@ -216,7 +252,7 @@ func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Time
 		timer := time.AfterFunc(requestTimeout, cancel)
 		defer timer.Stop()
 		err := attempt(ctx, timer)
-		if isPermanent(err) || errors.Is(err, errUnconfirmed) {
+		if isPermanent(err) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMalformedKey) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

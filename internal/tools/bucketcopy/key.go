@@ -20,7 +20,9 @@ func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) (Summa
 			return Summary{}, err
 		}
 	}
-	return j.updateKey(ctx, key, timer, false)
+	// Only the pass that examines every key of the destination verifies.
+	update := keyUpdate{Job: j, key: key, timer: timer, needsVerification: !j.DeleteExtraKeys}
+	return update.updateKey(ctx)
 }
 
 // deleteExtraKey also updates a key that the source has, because its listing may have missed that key.
@@ -28,7 +30,8 @@ func (j *Job) deleteExtraKey(ctx context.Context, key string, timer *time.Timer)
 	if j.Source.getPrefix()+key == "" {
 		return Summary{}, nil // The directory marker of the destination's prefix corresponds to the source's root.
 	}
-	result, err := j.updateKey(ctx, key, timer, true)
+	update := keyUpdate{Job: j, key: key, timer: timer, mayDelete: true, needsVerification: true}
+	result, err := update.updateKey(ctx)
 	result.Unchanged = 0
 	return result, err
 }
@@ -39,6 +42,8 @@ type keyUpdate struct {
 	key                          string
 	timer                        *time.Timer
 	mayDelete, needsVerification bool
+	// isInSource says that a comparison has found the key in the source.
+	isInSource bool
 	// written has the ETags, headers and tags that the last write has given the destination. It is empty after a delete.
 	written    description
 	writeCount int
@@ -47,12 +52,13 @@ type keyUpdate struct {
 }
 
 // updateKey ends with a comparison that needs no write, and returns the outcome of the first comparison.
-func (j *Job) updateKey(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (Summary, error) {
-	// Only the last pass of a run examines every key of the destination, so that one verifies.
-	u := keyUpdate{Job: j, key: key, timer: timer, mayDelete: mayDelete, needsVerification: mayDelete || !j.DeleteExtraKeys}
+func (u *keyUpdate) updateKey(ctx context.Context) (Summary, error) {
+	if createdAt, isTemporary := parseTemporaryKey(u.key); isTemporary {
+		return Summary{}, u.Destination.collectTemporaryKey(ctx, u.key, createdAt)
+	}
 	result, err := u.applyDifference(ctx)
 	for comparisonCount := 1; err == nil && u.writeCount == comparisonCount; comparisonCount++ {
-		timer.Reset(requestTimeout)
+		u.timer.Reset(requestTimeout)
 		_, err = u.applyDifference(ctx)
 	}
 	return result, err
@@ -77,6 +83,7 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	if u.isLastWriteFinal(present) {
 		return result, nil
 	}
+	write := destinationWrite{Bucket: u.Destination, key: u.key, presentETag: present.etag, fence: u.Destination.getFence()}
 	var original description
 	readTime := time.Now()
 	if err = nil; exists {
@@ -99,6 +106,7 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	// A key of the destination can exceed the source's limit under the source's prefix.
 	isTooLong := len(u.Source.getPrefix())+len(u.key) > maxKeyLength && getStatusCode(err) == http.StatusBadRequest
 	isAbsent := isTooLong || errors.Is(err, errNotFound)
+	u.isInSource = u.isInSource || err == nil
 	switch {
 	case isAbsent:
 		if err = nil; !isTooLong {
@@ -118,16 +126,19 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	u.timer.Reset(requestTimeout)
 	switch {
 	case isAbsent:
-		result.Deleted, err = 1, u.Destination.deleteObject(ctx, u.key, present.etag)
+		result.Deleted, err = 1, write.deleteObject(ctx)
 		u.written = description{}
 	case isCopy:
-		result.Retagged, err = 1, u.Destination.putTags(ctx, u.key, original.tags)
+		result.Retagged, err = 1, write.putTags(ctx, original.tags)
 		u.written = present
 		u.written.tags = original.tags
 	default:
 		result.Copied, result.CopiedBytes = 1, original.size
 		u.written = description{sourceETag: original.etag, headers: original.headers, tags: original.tags}
-		u.written.etag, err = u.Destination.putObject(ctx, u.key, present.etag, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
+		u.written.etag, err = write.putObject(ctx, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
+	}
+	if getErrorCode(err) == supersededCode {
+		err = u.Destination.adoptNewestToken(ctx)
 	}
 	if err != nil {
 		return result, fmt.Errorf("destination: %w", translateConflict(err))

@@ -30,8 +30,8 @@ type Bucket struct {
 	name, prefix string
 	// PartSize is also the size above which an object is uploaded in parts.
 	PartSize int64
-	// isEcstore is set by describeObject. refusesLongHeads says that an old release or a load balancer has refused long tags in an upload.
-	isEcstore, refusesLongHeads atomic.Bool
+	// runToken is nil unless the bucket is a destination with which registerRun has registered.
+	runToken atomic.Pointer[string]
 }
 
 // newTransport never decompresses: a tile with "Content-Encoding: gzip" is copied as it is stored.
@@ -106,11 +106,14 @@ func translateConflict(err error) error {
 
 func (b *Bucket) formatKey(key string) *string { return aws.String(b.prefix + key) }
 
-func (b *Bucket) checkAccess(ctx context.Context) error {
-	return retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) error {
-		_, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1), EncodingType: types.EncodingTypeUrl})
+// readFirstPage lists at most one key, with its owner.
+func (b *Bucket) readFirstPage(ctx context.Context) (page *s3.ListObjectsV2Output, _ error) {
+	input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1), EncodingType: types.EncodingTypeUrl, FetchOwner: new(true)}
+	err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
+		page, err = b.client.ListObjectsV2(ctx, input)
 		return err
 	})
+	return page, err
 }
 
 func (b *Bucket) getPrefix() string { return b.prefix }
@@ -151,23 +154,13 @@ var requestTags = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Tagging-Dir
 func (b *Bucket) describeObject(ctx context.Context, key string) (description, error) {
 	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
-		if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
-			b.detectEcstore(refusal.Response.Header)
-		}
 		return description{}, translateNotFound(err)
 	}
-	b.detectEcstore(getResponseHeader(output.ResultMetadata))
 	return b.readDescription(ctx, key, output.ResultMetadata)
 }
 
 func isEcstoreResponse(header http.Header) bool {
 	return header.Get("X-Ecstore-Backend-Requests") != ""
-}
-
-func (b *Bucket) detectEcstore(header http.Header) {
-	if isEcstoreResponse(header) {
-		b.isEcstore.Store(true)
-	}
 }
 
 func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (description, io.ReadCloser, error) {
@@ -180,6 +173,19 @@ func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (des
 		output.Body.Close()
 	}
 	return d, output.Body, err
+}
+
+// editRequest returns an option that calls edit before the request is signed.
+func editRequest(name string, edit func(*smithyhttp.Request) error) func(*s3.Options) {
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error {
+		return stack.Build.Add(middleware.BuildMiddlewareFunc(name,
+			func(ctx context.Context, input middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+				if err := edit(input.Request.(*smithyhttp.Request)); err != nil {
+					return middleware.BuildOutput{}, middleware.Metadata{}, err
+				}
+				return next.HandleBuild(ctx, input)
+			}), middleware.After)
+	})
 }
 
 type responseHeaderKey struct{}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -17,15 +16,11 @@ const verifiedRangeLength = 16 << 20
 
 // requestVerification makes ecstore read a range from its storage servers, and answer without the bytes.
 // Other stores ignore the parameter, and send them.
-var requestVerification = s3.WithAPIOptions(func(stack *middleware.Stack) error {
-	return stack.Build.Add(middleware.BuildMiddlewareFunc("RequestVerification",
-		func(ctx context.Context, input middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
-			target := input.Request.(*smithyhttp.Request).URL
-			query := target.Query()
-			query.Set("x-ecstore-verify", "true")
-			target.RawQuery = query.Encode()
-			return next.HandleBuild(ctx, input)
-		}), middleware.After)
+var requestVerification = editRequest("RequestVerification", func(request *smithyhttp.Request) error {
+	query := request.URL.Query()
+	query.Set("x-ecstore-verify", "true")
+	request.URL.RawQuery = query.Encode()
+	return nil
 })
 
 // isReadable reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments.

@@ -9,10 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -23,37 +21,27 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-// maxTaggingHeaderLength bounds the tags together with the stored headers. That leaves room in any store's request head for the longest key and the signature.
-const maxTaggingHeaderLength = 3 << 10
-
-// maxEcstoreTaggingHeaderLength leaves that room in the 24 KiB of ecstore.
-const maxEcstoreTaggingHeaderLength = 20 << 10
-
-// isHeadRefusal reports whether ecstore or its load balancer has refused a request head. A 400 with a request ID concerns the object instead.
-func isHeadRefusal(err error) bool {
-	refusal, ok := errors.AsType[*smithyhttp.ResponseError](err)
-	return ok && (refusal.HTTPStatusCode() == http.StatusRequestHeaderFieldsTooLarge ||
-		refusal.HTTPStatusCode() == http.StatusBadRequest && refusal.Response.Header.Get("X-Amz-Request-Id") == "")
+// destinationWrite is one change of a key of the destination.
+type destinationWrite struct {
+	*Bucket
+	key string
+	// presentETag is that of the version that the write replaces, or empty if the key was absent.
+	presentETag string
+	// fence is the result of a call of getFence that has preceded the read of the source.
+	fence func(*s3.Options)
 }
 
-// finishTags follows an upload without its tags. It outlasts ctx and retries, because the source may no longer have them later.
-func (b *Bucket) finishTags(ctx context.Context, key string, tags map[string]string) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
-	return retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) error { return b.putTags(ctx, key, tags) })
-}
-
-func (b *Bucket) putTags(ctx context.Context, key string, tags map[string]string) error {
+func (w destinationWrite) putTags(ctx context.Context, tags map[string]string) error {
 	tagging := &types.Tagging{TagSet: []types.Tag{}}
 	for name, value := range tags {
 		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
 	}
-	_, err := b.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &b.name, Key: b.formatKey(key), Tagging: tagging})
+	_, err := w.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &w.name, Key: w.formatKey(w.key), Tagging: tagging}, w.fence)
 	return err
 }
 
-func (b *Bucket) deleteObject(ctx context.Context, key, presentETag string) error {
-	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requireETag(presentETag))
+func (w destinationWrite) deleteObject(ctx context.Context) error {
+	_, err := w.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &w.name, Key: w.formatKey(w.key)}, requireETag(w.presentETag), w.fence)
 	return err
 }
 
@@ -96,57 +84,57 @@ func requireETag(etag string) func(*s3.Options) {
 	return setHeaders(map[string]string{"If-Match": `"` + etag + `"`})
 }
 
-// putObject replaces the version with presentETag. Tags that do not fit in the head follow in a request of their own.
-func (b *Bucket) putObject(ctx context.Context, key, presentETag string, original description, body io.Reader) (etag string, _ error) {
-	tags := url.Values{}
-	for name, value := range original.tags {
-		tags.Set(name, value)
+// putObject publishes the bytes, headers and tags of original together, and returns the ETag of the copy.
+func (w destinationWrite) putObject(ctx context.Context, original description, body io.Reader) (etag string, err error) {
+	switch {
+	case !original.hasLongTags():
+		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
+	case w.runToken.Load() != nil: // A store that registers runs also accepts tags in the body.
+		etag, err = w.uploadObject(ctx, original, body, sendTagsInBody(original.tags))
+	case original.size <= maxCopyObjectSize:
+		etag, err = w.uploadThroughTemporaryKey(ctx, original, body)
+	default:
+		// No other request publishes such an object with its tags, so the key fails if the store refuses the head.
+		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
 	}
-	headerLength := len(tags.Encode())
-	for name, value := range original.headers {
-		headerLength += 2*len(name) + len(value) // The signature repeats each name.
+	if err != nil {
+		return "", err
 	}
-	hasLongTags := len(tags) > 0 && headerLength > maxTaggingHeaderLength
-	defersTags := hasLongTags && (headerLength > maxEcstoreTaggingHeaderLength || !b.isEcstore.Load() || b.refusesLongHeads.Load())
-	if defersTags {
-		clear(tags)
+	etag = strings.Trim(etag, `"`)
+	return etag, w.recordSourceETag(ctx, etag, original)
+}
+
+// uploadObject applies the option tags to the request that creates the object or its multipart upload.
+func (w destinationWrite) uploadObject(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, _ error) {
+	if original.size > w.PartSize {
+		return w.uploadInParts(ctx, original, body, tags)
 	}
-	upload := b.uploadWhole
-	if original.size > b.PartSize {
-		upload = b.uploadInParts
-	}
-	etag, err := upload(ctx, key, original, body, setHeaders(map[string]string{"X-Amz-Tagging": tags.Encode()}), requireETag(presentETag))
-	if hasLongTags && !defersTags && isHeadRefusal(err) {
-		b.refusesLongHeads.Store(true)
-		return "", fmt.Errorf("an upload with header_length=%d got status %d", headerLength, getStatusCode(err)) // This error is retried.
-	}
-	if etag = strings.Trim(etag, `"`); err == nil && defersTags {
-		err = b.finishTags(ctx, key, original.tags)
-	}
-	if err == nil {
-		err = b.recordSourceETag(ctx, key, etag, original)
-	}
-	return etag, err
+	return w.uploadWhole(ctx, original, body, tags)
+}
+
+func (w destinationWrite) formatCopySource() *string {
+	return aws.String(httpbinding.EscapePath(w.name+"/"+*w.formatKey(w.key), false))
 }
 
 // getContentType is for the input of a request, without which the SDK removes that header for an empty body.
 func (d description) getContentType() *string { return aws.String(d.headers["Content-Type"]) }
 
-func (b *Bucket) uploadWhole(ctx context.Context, key string, original description, body io.Reader, tags, condition func(*s3.Options)) (etag string, _ error) {
-	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.formatKey(key), Body: body, ContentLength: &original.size, ContentType: original.getContentType()}
+func (w destinationWrite) uploadWhole(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, _ error) {
+	input := &s3.PutObjectInput{Bucket: &w.name, Key: w.formatKey(w.key), Body: body, ContentLength: &original.size, ContentType: original.getContentType()}
 	if original.md5 != nil {
 		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(original.md5))
 	}
-	output, err := b.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, condition)
+	output, err := w.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, requireETag(w.presentETag), w.fence)
 	if err != nil {
 		return "", err
 	}
 	return aws.ToString(output.ETag), nil
 }
 
-func (b *Bucket) uploadInParts(ctx context.Context, key string, original description, body io.Reader, tags, condition func(*s3.Options)) (etag string, err error) {
-	upload, err := b.client.CreateMultipartUpload(ctx,
-		&s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), ContentType: original.getContentType()}, setHeaders(original.headers), tags)
+func (w destinationWrite) uploadInParts(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, err error) {
+	upload, err := w.client.CreateMultipartUpload(ctx,
+		&s3.CreateMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), ContentType: original.getContentType()},
+		streamBody, setHeaders(original.headers), tags)
 	if err != nil {
 		return "", err
 	}
@@ -155,7 +143,7 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 			defer cancel()
 			// If this fails too, the destination aborts the upload when it expires.
-			b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId})
+			w.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId})
 		}
 	}()
 	digest := md5.New()
@@ -163,10 +151,10 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 		body = io.TeeReader(body, digest)
 	}
 	var completed types.CompletedMultipartUpload
-	for offset := int64(0); offset < original.size; offset += b.PartSize {
-		partNumber, length := int32(len(completed.Parts)+1), min(b.PartSize, original.size-offset)
-		part, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId, PartNumber: &partNumber,
+	for offset := int64(0); offset < original.size; offset += w.PartSize {
+		partNumber, length := int32(len(completed.Parts)+1), min(w.PartSize, original.size-offset)
+		part, err := w.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, PartNumber: &partNumber,
 			Body: io.LimitReader(body, length), ContentLength: &length,
 		}, streamBody)
 		if err != nil {
@@ -177,8 +165,9 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 	if actual := digest.Sum(nil); original.md5 != nil && !bytes.Equal(actual, original.md5) {
 		return "", fmt.Errorf("the source's bytes have MD5 %x, but its ETag is %x", actual, original.md5)
 	}
-	output, err := b.client.CompleteMultipartUpload(ctx,
-		&s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: b.formatKey(key), UploadId: upload.UploadId, MultipartUpload: &completed}, condition)
+	output, err := w.client.CompleteMultipartUpload(ctx,
+		&s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, MultipartUpload: &completed},
+		requireETag(w.presentETag), w.fence)
 	if err != nil {
 		return "", err
 	}
@@ -186,7 +175,7 @@ func (b *Bucket) uploadInParts(ctx context.Context, key string, original descrip
 }
 
 // recordSourceETag adds the ETags to the metadata of the copy with etag, by a self-copy, since the upload could not know etag.
-func (b *Bucket) recordSourceETag(ctx context.Context, key, etag string, original description) error {
+func (w destinationWrite) recordSourceETag(ctx context.Context, etag string, original description) error {
 	sourceETag := original.etag
 	if sourceETag == etag {
 		sourceETag = original.sourceETag
@@ -194,10 +183,10 @@ func (b *Bucket) recordSourceETag(ctx context.Context, key, etag string, origina
 	if sourceETag == "" {
 		return nil
 	}
-	_, err := b.client.CopyObject(ctx, &s3.CopyObjectInput{
-		Bucket: &b.name, Key: b.formatKey(key), CopySource: aws.String(httpbinding.EscapePath(b.name+"/"+*b.formatKey(key), false)),
+	_, err := w.client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &w.name, Key: w.formatKey(w.key), CopySource: w.formatCopySource(),
 		CopySourceIfMatch: aws.String(`"` + etag + `"`), MetadataDirective: types.MetadataDirectiveReplace, ContentType: original.getContentType(),
-	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}))
+	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}), w.fence)
 	if getStatusCode(err) == http.StatusRequestHeaderFieldsTooLarge || getErrorCode(err) == "MetadataTooLarge" {
 		return nil // The copy is complete without the record, which only saves the next run a transfer.
 	}

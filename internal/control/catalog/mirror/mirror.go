@@ -22,17 +22,9 @@ func newRecordRequest(key string, content []byte, attributes string) object.PutR
 
 // readRecord returns exists=false with every error.
 func readRecord(store object.Store, key string) (content []byte, exists bool, _ error) {
-	record, err := store.Get(object.GetRequest{Key: key})
+	content, _, err := object.ReadContent(store, key)
 	if errors.Is(err, object.ErrNotFound) {
 		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
 	}
-	defer record.Close()
-	if record.Body == nil {
-		return bytes.Clone(record.Bytes.GetBytes()), true, nil
-	}
-	var streamed bytes.Buffer
-	err = record.Body.WriteRange(&streamed, 0, record.Size)
-	return streamed.Bytes(), err == nil, err
+	return content, err == nil, err
 }

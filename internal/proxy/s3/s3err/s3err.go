@@ -32,6 +32,7 @@ var (
 	BadRequest                           = Code{"BadRequest", 400}
 	BucketAlreadyOwnedByYou              = Code{"BucketAlreadyOwnedByYou", 409}
 	BucketNotEmpty                       = Code{"BucketNotEmpty", 409}
+	CopyRunSuperseded                    = Code{"CopyRunSuperseded", 409}
 	EntityTooLarge                       = Code{"EntityTooLarge", 400}
 	EntityTooSmall                       = Code{"EntityTooSmall", 400}
 	IllegalLocationConstraintException   = Code{"IllegalLocationConstraintException", 400}

@@ -21,6 +21,8 @@ const (
 
 	// UnsignedPayload is the payload hash of a body that the signature does not cover.
 	UnsignedPayload = "UNSIGNED-PAYLOAD"
+	// TaggingLengthHeader takes the tags of an object from the start of the body. It must be signed, as x-amz-tagging must.
+	TaggingLengthHeader = "x-ecstore-tagging-length"
 )
 
 // Request is the part of an HTTP request that a signature covers.

@@ -113,8 +113,9 @@ func checkSignedHeaders(headers httpserver.Headers, signedHeaders string) error 
 		return s3err.AccessDenied.Errorf("the host header must be signed")
 	}
 	for _, header := range headers {
-		if strings.HasPrefix(header.Name, "x-amz-") && header.Name != "x-amz-content-sha256" &&
-			header.Name != "x-amz-cf-id" && !containsName(signedHeaders, header.Name) {
+		needsSignature := header.Name == TaggingLengthHeader ||
+			strings.HasPrefix(header.Name, "x-amz-") && header.Name != "x-amz-content-sha256" && header.Name != "x-amz-cf-id"
+		if needsSignature && !containsName(signedHeaders, header.Name) {
 			return s3err.AccessDenied.Errorf("header %.64q is present but not signed", header.Name)
 		}
 	}
