@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net"
 	"slices"
@@ -33,6 +34,8 @@ type ClientConfig struct {
 	Credentials *security.Credentials
 	// Faults may be nil.
 	Faults *fault.Injector
+	// Dial returns a TCP connection or a rawsocket.MemoryConn. Default: TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// MaxQueuedBytes limits the unsent bytes per peer and lane. The peers of one Host pool
 	// their limits. On LaneInteractive they shrink once all peers together have three times as much. Default: 64 MiB.
 	MaxQueuedBytes int
@@ -96,6 +99,9 @@ type pendingDial struct {
 func NewClient(config ClientConfig) *Client {
 	if config.Credentials == nil {
 		panic("rpc: ClientConfig.Credentials is nil")
+	}
+	if config.Dial == nil {
+		config.Dial = dialTCP
 	}
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 64<<20)
 	config.MaxOutstandingCalls = cmp.Or(config.MaxOutstandingCalls, 32768)

@@ -92,10 +92,14 @@ func setSocketOptions(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(controlErr, err)
 }
 
-func (c *clientConnection) connectSocket() error {
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	// StallTimeout and IdleTimeout make TCP keep-alive redundant.
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: setSocketOptions}
-	tcp, err := dialer.DialContext(c.lifetime, "tcp", c.dialed.peer.address)
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (c *clientConnection) connectSocket() error {
+	tcp, err := c.config.Dial(c.lifetime, c.dialed.peer.address)
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,9 @@ func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool, version
 	l.groupsFrames = version >= format.Version3
 	if l.socket = socket; !l.isClosed {
 		l.flusher = flushers.assignFlusher(l.lane)
+		if socket.isInMemory() {
+			l.flusher.pacer.usesRuntimeTimer.Store(true)
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ const limitedTransferSize = 32 << 10
 // WaitAndRead is that of rawsocket.Socket, at the speed of an injected link limit.
 func (s *socket) WaitAndRead() error {
 	s.limitedReadCount = 0
-	err := s.Socket.WaitAndRead()
+	err := s.Stream.WaitAndRead()
 	s.faults.WaitForLink(fault.Inbound, s.limitedReadCount)
 	return err
 }
@@ -21,9 +21,9 @@ func (s *socket) WaitAndRead() error {
 // ReadAvailable is that of rawsocket.Socket. On a limited link it reads one turn.
 func (s *socket) ReadAvailable(destination []byte) (int, error) {
 	if !s.faults.IsLinkLimited() {
-		return s.Socket.ReadAvailable(destination)
+		return s.Stream.ReadAvailable(destination)
 	}
-	count, err := s.Socket.ReadAvailable(destination[:min(len(destination), limitedTransferSize)])
+	count, err := s.Stream.ReadAvailable(destination[:min(len(destination), limitedTransferSize)])
 	s.limitedReadCount += count
 	return count, err
 }
@@ -38,5 +38,5 @@ func (s *socket) WriteChunks(chunks [][]byte, offset int, timeout time.Duration)
 		s.faults.WaitForLink(fault.Outbound, end-offset)
 		chunks = [][]byte{chunks[0][:end]}
 	}
-	return s.Socket.WriteChunks(chunks, offset, timeout)
+	return s.Stream.WriteChunks(chunks, offset, timeout)
 }

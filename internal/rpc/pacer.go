@@ -49,6 +49,8 @@ type pacer struct {
 	timer           *os.File
 	timerDescriptor uintptr
 	expirationCount [8]byte
+	// usesRuntimeTimer is set for connections in memory, because a timerfd does not follow virtual time.
+	usesRuntimeTimer atomic.Bool
 }
 
 func (p *pacer) getInterval() time.Duration { return time.Duration(p.interval.Load()) }
@@ -105,6 +107,10 @@ func computeSweepInterval(elapsed time.Duration, linkCount, frameCount, writeCou
 
 // sleepFor returns early on any error, which costs only batching.
 func (p *pacer) sleepFor(delay time.Duration) {
+	if p.usesRuntimeTimer.Load() {
+		time.Sleep(delay)
+		return
+	}
 	if p.timer == nil {
 		descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 		if err != nil {

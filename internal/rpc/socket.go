@@ -16,7 +16,7 @@ import (
 // socket does non-blocking I/O on a TCP connection, optionally through TLS.
 // One goroutine may read while one other writes.
 type socket struct {
-	rawsocket.Socket
+	rawsocket.Stream
 	tcp    net.Conn
 	tls    *tls.Conn
 	bridge *tlsBridge
@@ -26,9 +26,15 @@ type socket struct {
 	limitedReadCount int
 }
 
-func newSocket(tcp net.Conn) (*socket, error) {
-	s := &socket{tcp: tcp}
-	return s, s.Init(tcp, s.fillReader)
+func newSocket(tcp net.Conn) (s *socket, err error) {
+	s = &socket{tcp: tcp}
+	s.Stream, err = rawsocket.NewStream(tcp, s.fillReader)
+	return s, err
+}
+
+func (s *socket) isInMemory() bool {
+	_, isInMemory := s.tcp.(rawsocket.MemoryConn)
+	return isInMemory
 }
 
 // startTLS layers TLS over the socket and returns the stream for the rest of
