@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admission"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // modelCluster serves one operation per serviceTime, in order of arrival, and adds latency to each.
@@ -232,6 +233,10 @@ func TestLatencyWithoutQueueingIsNotShed(t *testing.T) {
 }
 
 func TestStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
+	virtualtime.Test(t, testStalledUploadsHoldNoShareOfTheOperations)
+}
+
+func testStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
 	p, _ := newSmallProxy(t, t.TempDir())
 	runWhileStalled(func(index int, stall func()) {
 		assert.ErrorIs(t, putBody(p, "b/"+strconv.Itoa(index), ioFunc(func([]byte) (int, error) {

@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // slowClientCount transfers would need several times the budgets of newSmallProxy.
@@ -101,6 +102,10 @@ func checkRoundTrips(t *testing.T, p *Proxy) {
 }
 
 func TestStalledDownloadsBlockNoTransfer(t *testing.T) {
+	virtualtime.Test(t, testStalledDownloadsBlockNoTransfer)
+}
+
+func testStalledDownloadsBlockNoTransfer(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	layer := generateBody(4*erasure.MaxStripeLength + 12345)
 	require.NoError(t, putBody(p, "b/layer", bytes.NewReader(layer), len(layer)))
@@ -119,6 +124,10 @@ func TestStalledDownloadsBlockNoTransfer(t *testing.T) {
 }
 
 func TestStalledUploadsBlockNoTransfer(t *testing.T) {
+	virtualtime.Test(t, testStalledUploadsBlockNoTransfer)
+}
+
+func testStalledUploadsBlockNoTransfer(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 4*erasure.MaxStripeLength + 12345} {
 		spoolDirectory := t.TempDir()
 		p, _ := newSmallProxy(t, spoolDirectory)
@@ -144,6 +153,10 @@ func TestStalledUploadsBlockNoTransfer(t *testing.T) {
 }
 
 func TestUnreadInlineResponsesHoldBoundedMemory(t *testing.T) {
+	virtualtime.Test(t, testUnreadInlineResponsesHoldBoundedMemory)
+}
+
+func testUnreadInlineResponsesHoldBoundedMemory(t *testing.T) {
 	p, _ := newSmallProxy(t, t.TempDir())
 	tile := generateBody(erasure.MaxStripeLength - 1)
 	require.NoError(t, putBody(p, "b/tile", bytes.NewReader(tile), len(tile)))
@@ -168,6 +181,10 @@ func TestUnreadInlineResponsesHoldBoundedMemory(t *testing.T) {
 }
 
 func TestUncachedReadsWaitForAssemblyMemory(t *testing.T) {
+	virtualtime.Test(t, testUncachedReadsWaitForAssemblyMemory)
+}
+
+func testUncachedReadsWaitForAssemblyMemory(t *testing.T) {
 	p, _ := newSmallProxy(t, t.TempDir())
 	body := generateBody(erasure.MaxStripeLength)
 	const keyCount = 32

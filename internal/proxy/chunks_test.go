@@ -21,6 +21,7 @@ import (
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 const layerKey = "b/layer"
@@ -46,7 +47,10 @@ func checkRange(t *testing.T, p *Proxy, content []byte, offset, length int) (isC
 }
 
 func TestCachedRangesFollowOverwritesThroughAnotherProxy(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testCachedRangesFollowOverwritesThroughAnotherProxy)
+}
+
+func testCachedRangesFollowOverwritesThroughAnotherProxy(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	writer, reader, evictingReader := newCachingProxy(cluster, 0), newCachingProxy(cluster, 64<<20), newCachingProxy(cluster, 1<<20)
 	source := rand.NewChaCha8([32]byte{})
@@ -79,7 +83,10 @@ func (s *countingChunkStore) InsertChunk(stripe transfer.StripeID, index protoco
 }
 
 func TestConcurrentDownloadsShareTheirFetches(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testConcurrentDownloadsShareTheirFetches)
+}
+
+func testConcurrentDownloadsShareTheirFetches(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, content := newCachingProxy(cluster, 64<<20), generateBody(2*erasure.MaxStripeLength)
 	store := &countingChunkStore{cache: p.cache}
@@ -100,7 +107,10 @@ func TestConcurrentDownloadsShareTheirFetches(t *testing.T) {
 }
 
 func TestReadsAvoidASlowDiskUntilProbesFindItRecovered(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testReadsAvoidASlowDiskUntilProbesFindItRecovered)
+}
+
+func testReadsAvoidASlowDiskUntilProbesFindItRecovered(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 2 * erasure.MaxStripeLength} {
 		cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 		p, content := newCachingProxy(cluster, 0), generateBody(size)

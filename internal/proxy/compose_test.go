@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // putParts returns the request that joins parts of the given sizes, and the bytes of the result.
@@ -64,7 +65,10 @@ func flipStoredBit(t *testing.T, cluster *storagetest.Cluster, key string, conte
 }
 
 func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testCompletionKeepsTheIntactChunksOfStoppedServers)
+}
+
+func testCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
 	for slot := range protocol.Slot(3) {
@@ -88,7 +92,10 @@ func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 }
 
 func TestLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testLinkOfADamagedPartKeepsTheCopy)
+}
+
+func testLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
 	joiner, err := p.newPartJoiner(&request)
@@ -107,7 +114,10 @@ func TestLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
 
 // Attempts to complete one upload share a version, so a read may combine linked and copied fragments.
 func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testCopiedPartsHaveTheFragmentsOfLinkedOnes)
+}
+
+func testCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, erasure.MaxStripeLength+5, 5*erasure.MaxStripeLength, 0)
 	joiner, err := p.newPartJoiner(&request)
@@ -128,7 +138,10 @@ func TestCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 }
 
 func TestLinkRequestAboveTheMessageLimitMarksNoServerDown(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testLinkRequestAboveTheMessageLimitMarksNoServerDown)
+}
+
+func testLinkRequestAboveTheMessageLimitMarksNoServerDown(t *testing.T) {
 	p, _ := newSmallProxy(t, t.TempDir())
 	request, _ := putParts(t, p, 100)
 	joiner, err := p.newPartJoiner(&request)

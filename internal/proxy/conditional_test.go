@@ -17,6 +17,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func matchVersion(info object.Info) *object.Condition {
@@ -38,7 +39,10 @@ func newSecondProxy(cluster *storagetest.Cluster) *Proxy {
 }
 
 func TestConditionalChangesOfEverySize(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testConditionalChangesOfEverySize)
+}
+
+func testConditionalChangesOfEverySize(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	for slot := range protocol.Slot(protocol.MaxUnavailableSlots) {
 		cluster.GetHolder("b/", 3*slot).Stop()
@@ -64,7 +68,10 @@ func TestConditionalChangesOfEverySize(t *testing.T) {
 }
 
 func TestCounterCountsEverySuccessfulSwap(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testCounterCountsEverySuccessfulSwap)
+}
+
+func testCounterCountsEverySuccessfulSwap(t *testing.T) {
 	const key, writerCount, attemptCount = "b/counter", 6, 20
 	first, cluster := newSmallProxy(t, t.TempDir())
 	_, err := putIf(first, key, nil, &object.Condition{})
@@ -97,7 +104,10 @@ func TestCounterCountsEverySuccessfulSwap(t *testing.T) {
 }
 
 func TestAcknowledgedTagUpdateSavesTheObject(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testAcknowledgedTagUpdateSavesTheObject)
+}
+
+func testAcknowledgedTagUpdateSavesTheObject(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	other := newSecondProxy(cluster)
 	isUntagged := object.Condition{DependsOnTags: true, Matches: func(current object.Info) bool { return current.Tags == "" }}
@@ -119,7 +129,10 @@ func TestAcknowledgedTagUpdateSavesTheObject(t *testing.T) {
 }
 
 func TestFailedConditionLeavesTheUploadOpen(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testFailedConditionLeavesTheUploadOpen)
+}
+
+func testFailedConditionLeavesTheUploadOpen(t *testing.T) {
 	for _, stoppedCount := range []int{0, 1} {
 		p, cluster := newSmallProxy(t, t.TempDir())
 		request, whole := putParts(t, p, 2*erasure.MaxStripeLength, 100)
@@ -140,7 +153,10 @@ func TestFailedConditionLeavesTheUploadOpen(t *testing.T) {
 }
 
 func TestUploadIsAbortedAfterFailedCondition(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testUploadIsAbortedAfterFailedCondition)
+}
+
+func testUploadIsAbortedAfterFailedCondition(t *testing.T) {
 	p, _ := newSmallProxy(t, t.TempDir())
 	request, _ := putParts(t, p, 100)
 	request.Condition = matchVersion(object.Info{})

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/faultfs"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // copyFixture is a proxy without a cache, on one partition.
@@ -24,7 +25,6 @@ type copyFixture struct {
 }
 
 func newCopyFixture(t *testing.T) *copyFixture {
-	t.Parallel()
 	servers := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	return &copyFixture{New(Config{Cluster: servers.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()}), t, servers}
 }
@@ -81,6 +81,10 @@ func (f *copyFixture) repeatReadUntil(read func() bool, messageAndArguments ...a
 }
 
 func TestUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
+	virtualtime.Test(t, testUncachedAndMissingTilesTakeFiveRequests)
+}
+
+func testUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
 	f := newCopyFixture(t)
 	f.waitForRequestCount("b/missing", protocol.VoteQuorum)
 	for _, size := range []int{0, 1, 9, 2049, protocol.MaxCopySize, protocol.MaxCopySize + 1} {
@@ -94,6 +98,10 @@ func TestUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
 }
 
 func TestReadRestoresMissingCopy(t *testing.T) {
+	virtualtime.Test(t, testReadRestoresMissingCopy)
+}
+
+func testReadRestoresMissingCopy(t *testing.T) {
 	const key = "b/tile"
 	f := newCopyFixture(t)
 	body := f.putObject(key, 5000)
@@ -105,6 +113,10 @@ func TestReadRestoresMissingCopy(t *testing.T) {
 }
 
 func TestCorruptCopyIsNotReturned(t *testing.T) {
+	virtualtime.Test(t, testCorruptCopyIsNotReturned)
+}
+
+func testCorruptCopyIsNotReturned(t *testing.T) {
 	const key, chunkLength = "b/tile", 500
 	f := newCopyFixture(t)
 	body := f.putObject(key, protocol.DataFragmentCount*chunkLength)
@@ -117,6 +129,10 @@ func TestCorruptCopyIsNotReturned(t *testing.T) {
 }
 
 func TestCopiesYieldTheirSpace(t *testing.T) {
+	virtualtime.Test(t, testCopiesYieldTheirSpace)
+}
+
+func testCopiesYieldTheirSpace(t *testing.T) {
 	const key, freeBytes = "b/tile", 1 << 30
 	f := newCopyFixture(t)
 	holder := f.getCopyHolder(key)
@@ -141,6 +157,10 @@ func TestCopiesYieldTheirSpace(t *testing.T) {
 }
 
 func TestReadsBeginWithTenSlotsWhileMostObjectsLackCopies(t *testing.T) {
+	virtualtime.Test(t, testReadsBeginWithTenSlotsWhileMostObjectsLackCopies)
+}
+
+func testReadsBeginWithTenSlotsWhileMostObjectsLackCopies(t *testing.T) {
 	f := newCopyFixture(t)
 	f.putObject("b/layer", protocol.MaxCopySize+1)
 	f.waitForRequestCount("b/layer", protocol.DataFragmentCount)
@@ -149,6 +169,10 @@ func TestReadsBeginWithTenSlotsWhileMostObjectsLackCopies(t *testing.T) {
 }
 
 func TestRangesOfLargeObjectsBeginWithTenSlotsBesideTiles(t *testing.T) {
+	virtualtime.Test(t, testRangesOfLargeObjectsBeginWithTenSlotsBesideTiles)
+}
+
+func testRangesOfLargeObjectsBeginWithTenSlotsBesideTiles(t *testing.T) {
 	f := newCopyFixture(t)
 	f.putObject("b/layer", protocol.MaxCopySize+1)
 	f.putObject("b/tile", 100)

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/knownissue"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // distantClient acknowledges each probe once a call of waitForRoundTrip has returned.
@@ -39,6 +40,10 @@ func (c *distantClient) PollProbe(startTime *time.Duration, _ time.Duration) boo
 }
 
 func TestKnownIssueProbeStarvesAConditionalChange(t *testing.T) {
+	virtualtime.Test(t, testKnownIssueProbeStarvesAConditionalChange)
+}
+
+func testKnownIssueProbeStarvesAConditionalChange(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	distantProxy, localProxy := newCachingProxy(cluster, 0), newCachingProxy(cluster, 0)
 	require.NoError(t, putBody(localProxy, "b/tile", strings.NewReader("tile"), 4))

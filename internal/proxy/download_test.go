@@ -16,9 +16,14 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T) {
+	virtualtime.Test(t, testDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth)
+}
+
+func testDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T) {
 	const key = "b/layer"
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	newProxy := func() *Proxy {
@@ -64,6 +69,10 @@ func TestDownloadAfterTwoRoundsSurvivesFourLossesAndRefusesTheFifth(t *testing.T
 }
 
 func TestDownloadUsesTheHomeSlotOfAFailedHandoffHolder(t *testing.T) {
+	virtualtime.Test(t, testDownloadUsesTheHomeSlotOfAFailedHandoffHolder)
+}
+
+func testDownloadUsesTheHomeSlotOfAFailedHandoffHolder(t *testing.T) {
 	const key = "b/layer"
 	p, cluster := newSmallProxy(t, t.TempDir())
 	expected := generateBody(2 * erasure.MaxStripeLength)

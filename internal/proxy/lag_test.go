@@ -17,10 +17,14 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers)
+}
+
+func testReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount+1, 16)
 	p := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
 	const laggingCount = protocol.MaxUnavailableSlots + 1

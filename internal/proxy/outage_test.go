@@ -11,9 +11,14 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
+	virtualtime.Test(t, testUnresponsivePartitionGetsNoScarceMemory)
+}
+
+func testUnresponsivePartitionGetsNoScarceMemory(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	const key = "b/tile"
 	putObject := func() error { return putBody(p, key, bytes.NewReader(generateBody(100)), 100) }

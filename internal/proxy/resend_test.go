@@ -13,6 +13,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func checkPutAndGet(t *testing.T, newProxy func() *Proxy) {
@@ -26,6 +27,10 @@ func checkPutAndGet(t *testing.T, newProxy func() *Proxy) {
 }
 
 func TestRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
+	virtualtime.Test(t, testRequestsReachServersThatTheMapDoesNotAssignYet)
+}
+
+func testRequestsReachServersThatTheMapDoesNotAssignYet(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount+5, 1)
 	next := cluster.GetMap().Clone()
 	assignment, slot := &next.Partitions[0], 0
@@ -57,6 +62,10 @@ func countDurableFragments(t *testing.T, cluster *storagetest.Cluster, key strin
 }
 
 func TestRequestsSurviveTheLossOfAllConnections(t *testing.T) {
+	virtualtime.Test(t, testRequestsSurviveTheLossOfAllConnections)
+}
+
+func testRequestsSurviveTheLossOfAllConnections(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	setFaults := func(settings fault.Settings) {
 		for _, node := range cluster.Nodes {

@@ -17,6 +17,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/knownissue"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // uploadFault is applied to count servers from firstSlot on, once the body has been read up to offset.
@@ -61,8 +62,7 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 		"conditional":                {faults: []uploadFault{{lastPiece + 5, 0, 4, stopNode}}, condition: &object.Condition{}},
 		"restarted and then stopped": {faults: []uploadFault{{pieceLength + 5, 0, 3, restartNode}, {lastPiece + 5, 1, 3, stopNode}}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtualtime.Run(t, name, func(t *testing.T) {
 			p, cluster := newSmallProxy(t, t.TempDir())
 			finishCount := 0
 			info, err := p.Put(object.PutRequest{
@@ -86,7 +86,10 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 }
 
 func TestUploadThatLosesFiveServersIsRefused(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testUploadThatLosesFiveServersIsRefused)
+}
+
+func testUploadThatLosesFiveServersIsRefused(t *testing.T) {
 	const key = "b/layer"
 	p, cluster := newSmallProxy(t, t.TempDir())
 	body := generateBody(8 * pieceLength)
@@ -97,7 +100,10 @@ func TestUploadThatLosesFiveServersIsRefused(t *testing.T) {
 }
 
 func TestKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces)
+}
+
+func testKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces(t *testing.T) {
 	const key = "b/layer"
 	p, cluster := newSmallProxy(t, t.TempDir())
 	body := generateBody(3 * pieceLength)
@@ -127,7 +133,10 @@ func requireFourToleratedLosses(t *testing.T, p *Proxy, cluster *storagetest.Clu
 }
 
 func TestUploadOutlastsMovedSlots(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testUploadOutlastsMovedSlots)
+}
+
+func testUploadOutlastsMovedSlots(t *testing.T) {
 	const key, moveCount = "b/layer", 3
 	cluster := storagetest.StartCluster(t, protocol.SlotCount+moveCount, 1)
 	p := New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
@@ -150,7 +159,10 @@ func TestUploadOutlastsMovedSlots(t *testing.T) {
 }
 
 func TestCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testCopyOfPartsOutlastsTheFailureOfThreeServers)
+}
+
+func testCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, 2*pieceLength, 2*pieceLength)
 	cluster.GetHolder(request.Key, protocol.SlotCount-1).Stop() // Links need all slots.
@@ -182,7 +194,10 @@ func (j faultingJoiner) CopyParts(version protocol.VersionID, completeOptions fu
 }
 
 func TestHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
-	t.Parallel()
+	virtualtime.Test(t, testHandoffsEndOnceTheirHomeSlotsKeepUp)
+}
+
+func testHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
 	const key, pieceCount = "b/layer", 24
 	p, cluster := newSmallProxy(t, t.TempDir())
 	for slot := range protocol.Slot(protocol.MaxUnavailableSlots) {

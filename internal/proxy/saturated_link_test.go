@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // fillBulkConnections queues 16 s of bytes on the connection that carries the pieces to each server.
@@ -45,6 +46,10 @@ func putBeforeFullConnections(t *testing.T, p *Proxy, cluster *storagetest.Clust
 }
 
 func TestListingDoesNotWaitBehindPieces(t *testing.T) {
+	virtualtime.Test(t, testListingDoesNotWaitBehindPieces)
+}
+
+func testListingDoesNotWaitBehindPieces(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p := newCachingProxy(cluster, 0)
 	defer limitLinks(cluster, 0)
@@ -54,6 +59,10 @@ func TestListingDoesNotWaitBehindPieces(t *testing.T) {
 }
 
 func TestQueuedLastPieceIsShedWithoutEffect(t *testing.T) {
+	virtualtime.Test(t, testQueuedLastPieceIsShedWithoutEffect)
+}
+
+func testQueuedLastPieceIsShedWithoutEffect(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p := newCachingProxy(cluster, 0)
 	defer limitLinks(cluster, 0)
@@ -70,6 +79,10 @@ func TestQueuedLastPieceIsShedWithoutEffect(t *testing.T) {
 }
 
 func TestEmptyLastPiecePassesOtherPieces(t *testing.T) {
+	virtualtime.Test(t, testEmptyLastPiecePassesOtherPieces)
+}
+
+func testEmptyLastPiecePassesOtherPieces(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p := newCachingProxy(cluster, 0)
 	delayAllReplies(cluster, 1100)
@@ -80,6 +93,10 @@ func TestEmptyLastPiecePassesOtherPieces(t *testing.T) {
 }
 
 func TestConditionalPutRepeatsALatePiece(t *testing.T) {
+	virtualtime.Test(t, testConditionalPutRepeatsALatePiece)
+}
+
+func testConditionalPutRepeatsALatePiece(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(erasure.MaxStripeLength+1)
 	require.NoError(t, putBody(p, "b/layer", bytes.NewReader(body), maxInteractiveUpload+1))
@@ -119,6 +136,10 @@ func TestWritesThatSharedALateLandingTakeAnotherRound(t *testing.T) {
 }
 
 func TestTileReadsOnASaturatedLinkSucceedOrAreShed(t *testing.T) {
+	virtualtime.Test(t, testTileReadsOnASaturatedLinkSucceedOrAreShed)
+}
+
+func testTileReadsOnASaturatedLinkSucceedOrAreShed(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, tile := newCachingProxy(cluster, 0), generateBody(erasure.MaxStripeLength)
 	require.NoError(t, putBody(p, "b/tile", bytes.NewReader(tile), len(tile)))

@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // pieceLength is the part of a body that one piece of each fragment holds.
@@ -30,6 +31,10 @@ func limitLinks(cluster *storagetest.Cluster, megabits int) {
 }
 
 func TestUploadsThatTogetherOutlastTheDeadlineSucceed(t *testing.T) {
+	virtualtime.Test(t, testUploadsThatTogetherOutlastTheDeadlineSucceed)
+}
+
+func testUploadsThatTogetherOutlastTheDeadlineSucceed(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(2*pieceLength+1000)
 	limitLinks(cluster, 4)
@@ -48,6 +53,10 @@ func TestUploadsThatTogetherOutlastTheDeadlineSucceed(t *testing.T) {
 }
 
 func TestUploadDoesNotWaitBehindTheRepliesOfDownloads(t *testing.T) {
+	virtualtime.Test(t, testUploadDoesNotWaitBehindTheRepliesOfDownloads)
+}
+
+func testUploadDoesNotWaitBehindTheRepliesOfDownloads(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, layer := newCachingProxy(cluster, 0), generateBody(6*erasure.MaxStripeLength)
 	require.NoError(t, putBody(p, "b/layer", bytes.NewReader(layer), len(layer)))
@@ -69,6 +78,10 @@ func TestUploadDoesNotWaitBehindTheRepliesOfDownloads(t *testing.T) {
 }
 
 func TestSlowClientKeepsItsPiecesAlive(t *testing.T) {
+	virtualtime.Test(t, testSlowClientKeepsItsPiecesAlive)
+}
+
+func testSlowClientKeepsItsPiecesAlive(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	p.streamBudget.PieceKeepAlive = 20 * time.Millisecond
 	body := generateBody(3 * pieceLength)
@@ -89,6 +102,10 @@ func TestSlowClientKeepsItsPiecesAlive(t *testing.T) {
 }
 
 func TestSmallUploadsWaitOnASaturatedLink(t *testing.T) {
+	virtualtime.Test(t, testSmallUploadsWaitOnASaturatedLink)
+}
+
+func testSmallUploadsWaitOnASaturatedLink(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(maxSaturatedUpload)
 	p.lanes.saturationEnd.Store(new(time.Now().Add(time.Hour)))
@@ -103,6 +120,10 @@ func TestSmallUploadsWaitOnASaturatedLink(t *testing.T) {
 }
 
 func TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
+	virtualtime.Test(t, testFirstPieceOutlastsItsDeadlineWhileServersAcknowledge)
+}
+
+func testFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength+1000)
 	for _, node := range cluster.Nodes[:protocol.MaxUnavailableSlots] {
@@ -124,6 +145,10 @@ func TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 }
 
 func TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth(t *testing.T) {
+	virtualtime.Test(t, testUploadOfOnePieceOutlastsASuddenLossOfBandwidth)
+}
+
+func testUploadOfOnePieceOutlastsASuddenLossOfBandwidth(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength/2)
 	putConcurrently := func() {
@@ -148,6 +173,10 @@ func TestUploadOfOnePieceOutlastsASuddenLossOfBandwidth(t *testing.T) {
 }
 
 func TestRepeatedPieceIsReadableAtEverySize(t *testing.T) {
+	virtualtime.Test(t, testRepeatedPieceIsReadableAtEverySize)
+}
+
+func testRepeatedPieceIsReadableAtEverySize(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength)
 	p.lanes.saturationEnd.Store(new(time.Now().Add(time.Hour)))
@@ -175,6 +204,10 @@ func TestRepeatedPieceIsReadableAtEverySize(t *testing.T) {
 }
 
 func TestChangeDoesNotWaitBehindTheRepliesOfTileReads(t *testing.T) {
+	virtualtime.Test(t, testChangeDoesNotWaitBehindTheRepliesOfTileReads)
+}
+
+func testChangeDoesNotWaitBehindTheRepliesOfTileReads(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, tile := newCachingProxy(cluster, 0), generateBody(erasure.MaxStripeLength)
 	const readerCount = 20

@@ -7,9 +7,14 @@ import (
 
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestOnlyAWipedServerAnnouncesARebuild(t *testing.T) {
+	virtualtime.Test(t, testOnlyAWipedServerAnnouncesARebuild)
+}
+
+func testOnlyAWipedServerAnnouncesARebuild(t *testing.T) {
 	c := startCluster(t, 2, testTiming)
 	c.putObjects("key", 4)
 	wiped, restarted := c.servers[1], c.servers[2]

@@ -12,6 +12,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // dropRequests returns an interceptor that fails the requests of one kind, as a crashed proxy would
@@ -59,6 +60,10 @@ func (c *testCluster) checkAbsent(key string) {
 }
 
 func TestRestartMovesOnlyWhatChanged(t *testing.T) {
+	virtualtime.Test(t, testRestartMovesOnlyWhatChanged)
+}
+
+func testRestartMovesOnlyWhatChanged(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	const oldCount, newCount = 600, 10
 	c.putObjects("old", oldCount)
@@ -83,6 +88,10 @@ func TestRestartMovesOnlyWhatChanged(t *testing.T) {
 }
 
 func TestCursorsStayWhileAPartitionIsStale(t *testing.T) {
+	virtualtime.Test(t, testCursorsStayWhileAPartitionIsStale)
+}
+
+func testCursorsStayWhileAPartitionIsStale(t *testing.T) {
 	c := startCluster(t, 2, testTiming)
 	require.True(t, c.servers[0].service.mayAdvanceCursors())
 	c.stop(c.servers[:11]...)
@@ -91,6 +100,10 @@ func TestCursorsStayWhileAPartitionIsStale(t *testing.T) {
 }
 
 func TestOldDisksCatchUp(t *testing.T) {
+	virtualtime.Test(t, testOldDisksCatchUp)
+}
+
+func testOldDisksCatchUp(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	c.putObjects("tile", 30)
 	c.waitForRepair()
@@ -121,6 +134,10 @@ func TestOldDisksCatchUp(t *testing.T) {
 }
 
 func TestAllServersRestartWithoutAVoter(t *testing.T) {
+	virtualtime.Test(t, testAllServersRestartWithoutAVoter)
+}
+
+func testAllServersRestartWithoutAVoter(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	c.stop(c.servers[12:]...)
 	c.putObjects("tile", 30)
@@ -133,6 +150,10 @@ func TestAllServersRestartWithoutAVoter(t *testing.T) {
 }
 
 func TestNineServersNeverVote(t *testing.T) {
+	virtualtime.Test(t, testNineServersNeverVote)
+}
+
+func testNineServersNeverVote(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.stop(c.servers...)
 	c.start(c.servers[:9]...)
@@ -149,6 +170,10 @@ func TestNineServersNeverVote(t *testing.T) {
 
 // Markers are restored without moving a fragment.
 func TestLostMarkersAreRestored(t *testing.T) {
+	virtualtime.Test(t, testLostMarkersAreRestored)
+}
+
+func testLostMarkersAreRestored(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 3000)
@@ -179,6 +204,10 @@ func TestLostMarkersAreRestored(t *testing.T) {
 
 // A newer marker that cannot be rebuilt is not spread, however many servers restart.
 func TestCatchUpDoesNotSpreadAnUnrebuildableMarker(t *testing.T) {
+	virtualtime.Test(t, testCatchUpDoesNotSpreadAnUnrebuildableMarker)
+}
+
+func testCatchUpDoesNotSpreadAnUnrebuildableMarker(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 3000)
@@ -209,6 +238,10 @@ func TestCatchUpDoesNotSpreadAnUnrebuildableMarker(t *testing.T) {
 }
 
 func TestDeleteSurvivesAnOutageAndOldDisks(t *testing.T) {
+	virtualtime.Test(t, testDeleteSurvivesAnOutageAndOldDisks)
+}
+
+func testDeleteSurvivesAnOutageAndOldDisks(t *testing.T) {
 	c := startCluster(t, 2, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	const key = "b/deleted"
 	c.putObject(key, 3000)

@@ -8,9 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
-	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -21,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
-	"ecstore/internal/base/invariants"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
@@ -33,8 +30,9 @@ import (
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/storage/storagetest"
-	"ecstore/internal/testutil/testparallel"
+	"ecstore/internal/testutil/testnet"
 	"ecstore/internal/testutil/testport"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 const (
@@ -48,11 +46,6 @@ var testTiming = protocol.Timing{Deadline: time.Second, ReclaimAge: time.Hour}
 func TestMain(m *testing.M) {
 	if os.Getenv("ECSTORE_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
-	}
-	testparallel.RaiseLimit()
-	// The race detector does not scale with the processors, so more clusters would miss the deadlines of testTiming.
-	if invariants.Enabled {
-		testparallel.SetLimit(min(runtime.GOMAXPROCS(0), 6))
 	}
 	os.Exit(m.Run())
 }
@@ -165,12 +158,14 @@ func (s *testServer) setIntercept(intercept func(call rpc.Call, payload []byte) 
 	s.intercept = intercept
 }
 
-// testCluster runs real servers and a proxy in this process, over TCP.
+// testCluster runs real servers and a proxy in this process. They use a network in memory in a body of
+// virtualtime.Test, and TCP otherwise.
 type testCluster struct {
 	t           *testing.T
 	timing      protocol.Timing
 	credentials *security.Credentials
 	control     *fakeControl
+	network     *testnet.Network
 	firstPort   int
 	servers     []*testServer
 	coordinator *coordinator.Cluster
@@ -186,18 +181,15 @@ func startCluster(t *testing.T, partitionCount int, timing protocol.Timing, stor
 	return startClusterOfSize(t, protocol.SlotCount, partitionCount, timing, storeOverrides...)
 }
 
+// startClusterOfSize fills 14 racks round-robin.
 func startClusterOfSize(t *testing.T, serverCount, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
-	return startTestCluster(t, serverCount != protocol.SlotCount, serverCount, partitionCount, timing, storeOverrides...)
-}
-
-// startTestCluster fills 14 racks round-robin. With isCPUBound and the race detector, no other test runs in parallel.
-func startTestCluster(t *testing.T, isCPUBound bool, serverCount, partitionCount int, timing protocol.Timing, storeOverrides ...func(*engine.Options)) *testCluster {
-	if !isCPUBound || !invariants.Enabled {
-		t.Parallel()
-	}
 	c := &testCluster{
-		t: t, timing: timing, credentials: security.GenerateCredentials(), firstPort: testport.Reserve(t, serverCount+2),
+		t: t, timing: timing, credentials: security.GenerateCredentials(), network: virtualtime.GetNetwork(t), firstPort: 1,
 		random: rand.NewChaCha8([32]byte{}), objects: make(map[string][]byte), storeOverrides: storeOverrides,
+	}
+	if c.network == nil {
+		t.Parallel()
+		c.firstPort = testport.Reserve(t, serverCount+2)
 	}
 	var nodes []placement.Node
 	for index := range serverCount {
@@ -212,7 +204,7 @@ func startTestCluster(t *testing.T, isCPUBound bool, serverCount, partitionCount
 		c.servers = append(c.servers, &testServer{node: node, disk: storagetest.NewMemoryFS(), faults: fault.NewInjector(fault.Settings{})})
 	}
 	c.start(c.servers...)
-	client := rpc.NewClient(rpc.ClientConfig{Name: "proxy", Credentials: c.credentials})
+	client := rpc.NewClient(rpc.ClientConfig{Name: "proxy", Credentials: c.credentials, Dial: c.network.GetDialFunc()})
 	t.Cleanup(client.Close)
 	c.coordinator = coordinator.NewCluster(coordinator.Config{Client: client, GetMap: c.control.GetMap, Timing: timing})
 	c.proxy = proxy.New(proxy.Config{Cluster: c.coordinator, Now: time.Now, Logger: slog.Default(), Registerer: prometheus.NewRegistry()})
@@ -253,10 +245,10 @@ func (c *testCluster) start(servers ...*testServer) {
 			Store: options,
 		})
 		require.NoError(c.t, err)
-		s.server, s.client = server, rpc.NewClient(rpc.ClientConfig{Name: s.node.Name, Credentials: c.credentials, Faults: s.faults})
+		s.server, s.client = server, rpc.NewClient(rpc.ClientConfig{Name: s.node.Name, Credentials: c.credentials, Faults: s.faults, Dial: c.network.GetDialFunc()})
 		s.service, err = Start(c.t.Context(), Config{Node: s.node.ID, Server: server, Client: s.client, Control: c.control, Timing: c.timing})
 		require.NoError(c.t, err)
-		listener, err := net.Listen("tcp", s.node.Address)
+		listener, err := c.network.Listen(s.node.Address)
 		require.NoError(c.t, err)
 		config := rpc.ServerConfig{NodeID: uint32(s.node.ID), Name: s.node.Name, Credentials: c.credentials, Faults: s.faults}
 		s.transport = rpc.NewServer(config, rpc.HandlerFunc(func(call rpc.Call, payload []byte) {

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/background"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // captureCommit lands a version of key, and returns the state of its commit, which no server executes.
@@ -39,6 +40,10 @@ func (c *testCluster) captureCommit(key string) protocol.State {
 }
 
 func TestAbandonedMarkersAreCollectedAcrossRestarts(t *testing.T) {
+	virtualtime.Test(t, testAbandonedMarkersAreCollectedAcrossRestarts)
+}
+
+func testAbandonedMarkersAreCollectedAcrossRestarts(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 2000)
@@ -69,6 +74,10 @@ func TestAbandonedMarkersAreCollectedAcrossRestarts(t *testing.T) {
 }
 
 func TestAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
+	virtualtime.Test(t, testAbandonedProposalsAreFinishedAndTheirRecordsReclaimed)
+}
+
+func testAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	const deletedKey, absentKey = "b/deleted", "b/absent"
 	c.putObject(deletedKey, 2000)
@@ -93,6 +102,10 @@ func TestAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
 }
 
 func TestFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
+	virtualtime.Test(t, testFloorsStayBelowTheClaimOfAnUpload)
+}
+
+func testFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	const absentKey, recordKey = "b/absent", object.UploadNamespace + "b/layer" + object.SuffixSeparator + "id"
 	c.putObject(recordKey, 1)
@@ -123,6 +136,10 @@ func TestFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
 }
 
 func TestEightOldDisksBringBackNoDeletedObject(t *testing.T) {
+	virtualtime.Test(t, testEightOldDisksBringBackNoDeletedObject)
+}
+
+func testEightOldDisksBringBackNoDeletedObject(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	const key = "b/deleted"
 	c.putObject("b/kept", 2000)

@@ -10,9 +10,14 @@ import (
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestWholeCopyRebuildsFiveLostFragments(t *testing.T) {
+	virtualtime.Test(t, testWholeCopyRebuildsFiveLostFragments)
+}
+
+func testWholeCopyRebuildsFiveLostFragments(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 20_000)
@@ -33,6 +38,10 @@ func TestWholeCopyRebuildsFiveLostFragments(t *testing.T) {
 }
 
 func TestWholeCopyOnAFormerHolderRebuildsFiveLostFragments(t *testing.T) {
+	virtualtime.Test(t, testWholeCopyOnAFormerHolderRebuildsFiveLostFragments)
+}
+
+func testWholeCopyOnAFormerHolderRebuildsFiveLostFragments(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	copyHolder := c.getHolders(key)[protocol.GetCopySlot(key)]

@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/testutil/faultfs"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // damagedServerCount exceeds the tolerated losses.
@@ -54,6 +55,10 @@ func (c *testCluster) requireIntactFragments() {
 }
 
 func TestTransientReadErrorsLoseNoFragment(t *testing.T) {
+	virtualtime.Test(t, testTransientReadErrorsLoseNoFragment)
+}
+
+func testTransientReadErrorsLoseNoFragment(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	failing := c.servers[:damagedServerCount]
 	c.stop(failing...)
@@ -89,7 +94,7 @@ func TestCorruptChunksInDifferentStripesAreRepaired(t *testing.T) {
 		"scrub":    func(c *testCluster) { c.scrubAll(1) },
 		"download": (*testCluster).checkObjects,
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualtime.Run(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, testTiming)
 			const key = "b/large"
 			c.putObject(key, damagedServerCount*erasure.MaxStripeLength)
@@ -115,6 +120,10 @@ func TestCorruptChunksInDifferentStripesAreRepaired(t *testing.T) {
 }
 
 func TestMissingSegmentsAreRebuiltWithoutARead(t *testing.T) {
+	virtualtime.Test(t, testMissingSegmentsAreRebuiltWithoutARead)
+}
+
+func testMissingSegmentsAreRebuiltWithoutARead(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putEachKind()
 	for servers := range slices.Chunk(c.servers[:damagedServerCount], protocol.MaxUnavailableSlots) {
@@ -128,6 +137,10 @@ func TestMissingSegmentsAreRebuiltWithoutARead(t *testing.T) {
 }
 
 func TestLostIndexesLoseNoObject(t *testing.T) {
+	virtualtime.Test(t, testLostIndexesLoseNoObject)
+}
+
+func testLostIndexesLoseNoObject(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putEachKind()
 	c.putObject("b/garbage", 30<<20)
@@ -148,6 +161,10 @@ func TestLostIndexesLoseNoObject(t *testing.T) {
 }
 
 func TestReplacedIndexStaysUntilTheServerHasCaughtUp(t *testing.T) {
+	virtualtime.Test(t, testReplacedIndexStaysUntilTheServerHasCaughtUp)
+}
+
+func testReplacedIndexStaysUntilTheServerHasCaughtUp(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("b/", 3)
 	rebuilt := c.servers[0]
@@ -169,6 +186,10 @@ func TestReplacedIndexStaysUntilTheServerHasCaughtUp(t *testing.T) {
 }
 
 func TestScrubRunsAfterTheGenerationIsRestored(t *testing.T) {
+	virtualtime.Test(t, testScrubRunsAfterTheGenerationIsRestored)
+}
+
+func testScrubRunsAfterTheGenerationIsRestored(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/tile", 20_000)
 	c.waitForRepair()
@@ -179,6 +200,10 @@ func TestScrubRunsAfterTheGenerationIsRestored(t *testing.T) {
 }
 
 func TestPeriodicScrubIgnoresTheWallClock(t *testing.T) {
+	virtualtime.Test(t, testPeriodicScrubIgnoresTheWallClock)
+}
+
+func testPeriodicScrubIgnoresTheWallClock(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	service := c.servers[0].service
 	service.saveScrubState(&scrubState{started: time.Now().Add(10 * scrubPeriod), age: scrubPeriod - time.Hour})
@@ -191,6 +216,10 @@ func TestPeriodicScrubIgnoresTheWallClock(t *testing.T) {
 }
 
 func TestRebuildOfTheLargestObjectFitsThePieceLimit(t *testing.T) {
+	virtualtime.Test(t, testRebuildOfTheLargestObjectFitsThePieceLimit)
+}
+
+func testRebuildOfTheLargestObjectFitsThePieceLimit(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key, size, maxObjectSize = "b/large", 25 << 20, 5 << 40
 	c.putObject(key, size)
@@ -209,6 +238,10 @@ func TestRebuildOfTheLargestObjectFitsThePieceLimit(t *testing.T) {
 }
 
 func TestRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
+	virtualtime.Test(t, testRebuildFetchesOnlyAnExistingCopy)
+}
+
+func testRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key, index, rebuildCount = "b/tile", 3, 20
 	c.putObject(key, 20_000)

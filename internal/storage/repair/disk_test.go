@@ -7,9 +7,14 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestRecoveryRemovesNothingInALaterEpoch(t *testing.T) {
+	virtualtime.Test(t, testRecoveryRemovesNothingInALaterEpoch)
+}
+
+func testRecoveryRemovesNothingInALaterEpoch(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/tile", 10)
 	c.waitForRepair()

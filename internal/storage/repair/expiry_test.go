@@ -9,9 +9,14 @@ import (
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
+	virtualtime.Test(t, testExpiryIgnoresTheFastClocksOfHalfOfTheServers)
+}
+
+func testExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const skew = 40 * 24 * time.Hour
 	for index, s := range c.servers {
@@ -29,6 +34,10 @@ func TestExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
 }
 
 func TestServerThatRefusesWritesOwnsNoPartitionAlone(t *testing.T) {
+	virtualtime.Test(t, testServerThatRefusesWritesOwnsNoPartitionAlone)
+}
+
+func testServerThatRefusesWritesOwnsNoPartitionAlone(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	holders := c.getHolders("b/tile")
 	isOwner := func(s *testServer) bool { return expiryCluster{s.service}.FindOwnedPartitions(0)[0] }
@@ -40,6 +49,10 @@ func TestServerThatRefusesWritesOwnsNoPartitionAlone(t *testing.T) {
 }
 
 func TestBallotOfAnExpiryHasDecisions(t *testing.T) {
+	virtualtime.Test(t, testBallotOfAnExpiryHasDecisions)
+}
+
+func testBallotOfAnExpiryHasDecisions(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/expired"
 	c.putObject(key, 1)
@@ -56,6 +69,10 @@ func TestBallotOfAnExpiryHasDecisions(t *testing.T) {
 }
 
 func TestSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
+	virtualtime.Test(t, testSecondExpiryPassesTheReservationOfAFailedUpdate)
+}
+
+func testSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/expired"
 	c.putObject(key, 1)

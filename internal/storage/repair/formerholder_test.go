@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func (c *testCluster) setNodeState(state placement.NodeState, servers ...*testServer) {
@@ -120,6 +121,10 @@ func (s *testServer) loseHandoffs(call rpc.Call, payload []byte) bool {
 
 //mutation:requires a former holder drops only resolved versions
 func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
+	virtualtime.Test(t, testHoldersThatTimedOutKeepTheLastFragments)
+}
+
+func testHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+3, 1, testTiming)
 	holders := c.getHolders("b/tile")
 	c.stop(holders[:2]...)
@@ -150,6 +155,10 @@ func TestHoldersThatTimedOutKeepTheLastFragments(t *testing.T) {
 }
 
 func TestDrainedServerKeepsItsHandoffFragments(t *testing.T) {
+	virtualtime.Test(t, testDrainedServerKeepsItsHandoffFragments)
+}
+
+func testDrainedServerKeepsItsHandoffFragments(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	drained, stopped := c.servers[0], c.servers[10:protocol.SlotCount]
 	c.stop(stopped...)
@@ -235,7 +244,7 @@ func TestTenthFragmentOnAFormerHolderSurvives(t *testing.T) {
 			c.applyMutation(drained, "b/tile", protocol.Mutation{Kind: protocol.MutationCommit, State: unfinished})
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualtime.Run(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, testTiming)
 			drained, added := c.drainWithTenthFragment()
 			disturb(c, drained, added)
@@ -247,6 +256,10 @@ func TestTenthFragmentOnAFormerHolderSurvives(t *testing.T) {
 }
 
 func TestWipedFormerHolderDelaysOnlyItsOwnRemoval(t *testing.T) {
+	virtualtime.Test(t, testWipedFormerHolderDelaysOnlyItsOwnRemoval)
+}
+
+func testWipedFormerHolderDelaysOnlyItsOwnRemoval(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	drained, _ := c.drainWithTenthFragment()
 	c.wipe(drained)
@@ -261,6 +274,10 @@ func TestWipedFormerHolderDelaysOnlyItsOwnRemoval(t *testing.T) {
 }
 
 func TestFourCrashesDuringAMoveLeaveThePartitionAvailable(t *testing.T) {
+	virtualtime.Test(t, testFourCrashesDuringAMoveLeaveThePartitionAvailable)
+}
+
+func testFourCrashesDuringAMoveLeaveThePartitionAvailable(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("before", 5)
 	c.waitForRepair()
@@ -274,6 +291,10 @@ func TestFourCrashesDuringAMoveLeaveThePartitionAvailable(t *testing.T) {
 
 // Without inheritance there are 9 servers with disks and no voter, for good.
 func TestNewHoldersInheritTheirSlotsAfterARestartOfAll(t *testing.T) {
+	virtualtime.Test(t, testNewHoldersInheritTheirSlotsAfterARestartOfAll)
+}
+
+func testNewHoldersInheritTheirSlotsAfterARestartOfAll(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+protocol.MaxJoiningSlots, 1, testTiming)
 	c.putObjects("tile", 10)
 	c.deleteObject("b/tile-3")
@@ -297,6 +318,10 @@ func TestNewHoldersInheritTheirSlotsAfterARestartOfAll(t *testing.T) {
 
 //mutation:requires a server that cannot store the epoch remains a source
 func TestTenthFragmentOnADiskThatFailsWritesIsRebuilt(t *testing.T) {
+	virtualtime.Test(t, testTenthFragmentOnADiskThatFailsWritesIsRebuilt)
+}
+
+func testTenthFragmentOnADiskThatFailsWritesIsRebuilt(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/large", 2<<20)
 	c.waitUntil(func(t require.TestingT) {

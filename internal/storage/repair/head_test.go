@@ -6,9 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestBacklogHeadFollowsChangesAndCursors(t *testing.T) {
+	virtualtime.Test(t, testBacklogHeadFollowsChangesAndCursors)
+}
+
+func testBacklogHeadFollowsChangesAndCursors(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	s := c.servers[0]
 	c.stop(c.servers[1:]...) // No inventory query can then collect a fragment.

@@ -14,9 +14,14 @@ import (
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/background"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
+	virtualtime.Test(t, testReportFindsOneMissingFragmentBehindALongBacklog)
+}
+
+func testReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("complete", 100)
 	c.waitForRepair()
@@ -35,6 +40,10 @@ func TestReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
 }
 
 func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
+	virtualtime.Test(t, testAcceptLossMakesAKeyWithoutWitnessesWritable)
+}
+
+func testAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("key", 100)
 	// Repair ends the abstentions of a minority.
@@ -55,6 +64,10 @@ func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
 }
 
 func TestOpenBallotIsNotAnUnsettledKey(t *testing.T) {
+	virtualtime.Test(t, testOpenBallotIsNotAnUnsettledKey)
+}
+
+func testOpenBallotIsNotAnUnsettledKey(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("raced", 20)
 	c.putObject("damaged", 100)
@@ -87,6 +100,10 @@ func (c *testCluster) commitTags(key string, servers ...*testServer) {
 }
 
 func TestTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
+	virtualtime.Test(t, testTagUpdateDuringAReportHidesNoMissingFragment)
+}
+
+func testTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("tile", 200_000)
 	c.waitForRepair()
@@ -109,7 +126,7 @@ func TestTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
 
 func TestFormerHolderReportsOnlyASlotThatItHasHeld(t *testing.T) {
 	for _, slot := range []protocol.Slot{0, 5} {
-		t.Run(fmt.Sprint("slot=", slot), func(t *testing.T) {
+		virtualtime.Run(t, fmt.Sprint("slot=", slot), func(t *testing.T) {
 			c := startClusterOfSize(t, protocol.SlotCount+1, 1, testTiming)
 			c.putObjects("tile", 3)
 			c.waitForRepair()

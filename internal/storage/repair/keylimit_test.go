@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // restartWithKeyLimit restarts s, and gives only that boot maxKeyCount.
@@ -21,6 +22,10 @@ func (c *testCluster) restartWithKeyLimit(s *testServer, maxKeyCount int64) {
 }
 
 func TestServerAtItsKeyLimitCatchesUp(t *testing.T) {
+	virtualtime.Test(t, testServerAtItsKeyLimitCatchesUp)
+}
+
+func testServerAtItsKeyLimitCatchesUp(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.stop(c.servers[0])
 	c.putObjects("tile", 20)
@@ -31,9 +36,12 @@ func TestServerAtItsKeyLimitCatchesUp(t *testing.T) {
 }
 
 func TestServerAtItsKeyLimitDoesNotStopReclamation(t *testing.T) {
+	virtualtime.Test(t, testServerAtItsKeyLimitDoesNotStopReclamation)
+}
+
+func testServerAtItsKeyLimitDoesNotStopReclamation(t *testing.T) {
 	// 13 servers repeat their passes over a backlog that never shrinks, while each survey needs 14 replies within a deadline.
-	const isCPUBound = true
-	c := startTestCluster(t, isCPUBound, protocol.SlotCount, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
+	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	c.putObject("b/first", 1)
 	c.restartWithKeyLimit(c.servers[0], 1)
 	c.waitForRepair()

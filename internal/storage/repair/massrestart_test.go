@@ -12,9 +12,14 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestFiftyServersRestartUnderReadsWithABacklog(t *testing.T) {
+	virtualtime.Test(t, testFiftyServersRestartUnderReadsWithABacklog)
+}
+
+func testFiftyServersRestartUnderReadsWithABacklog(t *testing.T) {
 	// Four racks have 52 servers, and 4 slots of every partition.
 	const rackSize, restartedRackCount, keyCount = 13, 4, 400
 	c := startClusterOfSize(t, rackSize*protocol.SlotCount, rackSize, protocol.DefaultTiming)

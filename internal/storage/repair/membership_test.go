@@ -9,11 +9,16 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func countKeys(s *testServer) int64 { return s.server.GetStore().GetStats().KeyCount }
 
 func TestDrainCopiesFragmentsUnderWrites(t *testing.T) {
+	virtualtime.Test(t, testDrainCopiesFragmentsUnderWrites)
+}
+
+func testDrainCopiesFragmentsUnderWrites(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	c.putObjects("tile", 100)
 	c.putObject("b/large", 2<<20)
@@ -35,6 +40,10 @@ func TestDrainCopiesFragmentsUnderWrites(t *testing.T) {
 }
 
 func TestDeadServerIsReplaced(t *testing.T) {
+	virtualtime.Test(t, testDeadServerIsReplaced)
+}
+
+func testDeadServerIsReplaced(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	c.putObjects("tile", 50)
 	dead := c.servers[0]
@@ -51,6 +60,10 @@ func TestDeadServerIsReplaced(t *testing.T) {
 }
 
 func TestNewSlotWaitsForTenAdoptions(t *testing.T) {
+	virtualtime.Test(t, testNewSlotWaitsForTenAdoptions)
+}
+
+func testNewSlotWaitsForTenAdoptions(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("tile", 5)
 	c.stop(c.servers[:5]...)
@@ -66,7 +79,7 @@ func TestNewSlotWaitsForTenAdoptions(t *testing.T) {
 
 func TestMoveWaitsForAFailingDestination(t *testing.T) {
 	for name, faults := range map[string]fault.Settings{"disk full": {DiskFull: true}, "fsync fails": {SyncError: true}} {
-		t.Run(name, func(t *testing.T) {
+		virtualtime.Run(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, testTiming)
 			const keyCount = 20
 			c.putObjects("tile", keyCount)

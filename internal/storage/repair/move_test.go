@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func isRepairWindow(call rpc.Call, payload []byte) bool {
@@ -34,7 +35,7 @@ func TestMoveRepeatsAFetchThatFailedTemporarily(t *testing.T) {
 		"window is refused":  {isRepairWindow, wire.AppendStreamData(nil, wire.StreamData{Status: protocol.StatusOverloaded})},
 		"stream has expired": {isRepairWindow, wire.AppendStreamData(nil, wire.StreamData{Status: protocol.StatusExpired})},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualtime.Run(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, testTiming)
 			const key = "b/large"
 			c.putObject(key, 2<<20)
@@ -65,6 +66,10 @@ func TestMoveRepeatsAFetchThatFailedTemporarily(t *testing.T) {
 }
 
 func TestMoveDecodesFragmentsThatAreCorruptOnTheHolder(t *testing.T) {
+	virtualtime.Test(t, testMoveDecodesFragmentsThatAreCorruptOnTheHolder)
+}
+
+func testMoveDecodesFragmentsThatAreCorruptOnTheHolder(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/tile", 20_000)
 	c.putObject("b/large", 2<<20)
@@ -82,6 +87,10 @@ func TestMoveDecodesFragmentsThatAreCorruptOnTheHolder(t *testing.T) {
 }
 
 func TestThrottledCopyDelaysNoJoin(t *testing.T) {
+	virtualtime.Test(t, testThrottledCopyDelaysNoJoin)
+}
+
+func testThrottledCopyDelaysNoJoin(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	for index := range 3 {
 		c.putObject(fmt.Sprint("b/large-", index), 2<<20)
@@ -102,6 +111,10 @@ func TestThrottledCopyDelaysNoJoin(t *testing.T) {
 }
 
 func TestDownloadOutlivesTheServersThatADrainHasRemoved(t *testing.T) {
+	virtualtime.Test(t, testDownloadOutlivesTheServersThatADrainHasRemoved)
+}
+
+func testDownloadOutlivesTheServersThatADrainHasRemoved(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+damagedServerCount, 1, testTiming)
 	const key = "b/large"
 	c.putObject(key, 3<<20)

@@ -125,8 +125,8 @@ func (s *Service) publishPartition(id protocol.PartitionID, view *protocol.Parti
 
 // UpdatePartition implements recovery.LocalHost.
 func (w *worker) UpdatePartition(update func(*protocol.Partition) *protocol.Partition) error {
-	w.updateMutex.Lock()
-	defer w.updateMutex.Unlock()
+	w.updateSemaphore <- struct{}{}
+	defer func() { <-w.updateSemaphore }()
 	s, current := w.service, w.GetPartition()
 	view := update(current)
 	if view == current {

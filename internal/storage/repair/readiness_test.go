@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/background"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestReadinessExpiresSoonerForAServerThatIsNotReady(t *testing.T) {
@@ -33,6 +34,10 @@ func TestReadinessExpiresSoonerForAServerThatIsNotReady(t *testing.T) {
 }
 
 func TestOneProbeAnswersTheHintsOfAllPartitions(t *testing.T) {
+	virtualtime.Test(t, testOneProbeAnswersTheHintsOfAllPartitions)
+}
+
+func testOneProbeAnswersTheHintsOfAllPartitions(t *testing.T) {
 	// The restarted server waits for a deadline, so it does not vote during the test.
 	c := startCluster(t, 2, protocol.Timing{Deadline: time.Hour, ReclaimAge: 100 * time.Hour})
 	prober, peer := c.servers[0].service, c.servers[1]

@@ -10,9 +10,14 @@ import (
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/testutil/knownissue"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestServerWithARebuiltIndexDropsThePartitionsThatItHasLost(t *testing.T) {
+	virtualtime.Test(t, testServerWithARebuiltIndexDropsThePartitionsThatItHasLost)
+}
+
+func testServerWithARebuiltIndexDropsThePartitionsThatItHasLost(t *testing.T) {
 	c := startClusterOfSize(t, protocol.SlotCount+1, 1, testTiming)
 	c.putObjects("tile", 5)
 	c.waitForRepair()
@@ -32,6 +37,10 @@ func TestServerWithARebuiltIndexDropsThePartitionsThatItHasLost(t *testing.T) {
 }
 
 func TestAllServersRebuildTheirIndexesInOneRestart(t *testing.T) {
+	virtualtime.Test(t, testAllServersRebuildTheirIndexesInOneRestart)
+}
+
+func testAllServersRebuildTheirIndexesInOneRestart(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("tile", 5)
 	c.stop(c.servers...)
@@ -47,6 +56,10 @@ func TestAllServersRebuildTheirIndexesInOneRestart(t *testing.T) {
 }
 
 func TestKnownIssueFiveCorruptStateLogsStopARestartedPartition(t *testing.T) {
+	virtualtime.Test(t, testKnownIssueFiveCorruptStateLogsStopARestartedPartition)
+}
+
+func testKnownIssueFiveCorruptStateLogsStopARestartedPartition(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("b/damaged", 100)
 	c.putObject("b/intact", 100)

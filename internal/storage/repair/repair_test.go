@@ -22,6 +22,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // composeObject stores key as the concatenation of parts with the given sizes.
@@ -48,6 +49,10 @@ func (c *testCluster) composeObject(key string, sizes ...int) {
 }
 
 func TestWipeFourThenStopFourOthers(t *testing.T) {
+	virtualtime.Test(t, testWipeFourThenStopFourOthers)
+}
+
+func testWipeFourThenStopFourOthers(t *testing.T) {
 	c := startCluster(t, 4, testTiming)
 	c.putObjects("tile", 100)
 	const tags = "größe=大"
@@ -79,6 +84,10 @@ func TestWipeFourThenStopFourOthers(t *testing.T) {
 }
 
 func TestRebuildWithDivergentMetadata(t *testing.T) {
+	virtualtime.Test(t, testRebuildWithDivergentMetadata)
+}
+
+func testRebuildWithDivergentMetadata(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 20_000)
@@ -100,6 +109,10 @@ func TestRebuildWithDivergentMetadata(t *testing.T) {
 }
 
 func TestRebuildUnderConstantTagUpdates(t *testing.T) {
+	virtualtime.Test(t, testRebuildUnderConstantTagUpdates)
+}
+
+func testRebuildUnderConstantTagUpdates(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 2000)
@@ -117,6 +130,10 @@ func isRepairFetch(call rpc.Call, payload []byte) bool {
 }
 
 func TestOverwriteDuringRebuild(t *testing.T) {
+	virtualtime.Test(t, testOverwriteDuringRebuild)
+}
+
+func testOverwriteDuringRebuild(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key, size = "b/tile", 20_000
 	c.putObject(key, size)
@@ -155,6 +172,10 @@ func TestOverwriteDuringRebuild(t *testing.T) {
 }
 
 func TestSourceEndsEarly(t *testing.T) {
+	virtualtime.Test(t, testSourceEndsEarly)
+}
+
+func testSourceEndsEarly(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/large"
 	c.putObject(key, 6*erasure.MaxStripeLength)
@@ -194,6 +215,10 @@ func TestSourceEndsEarly(t *testing.T) {
 }
 
 func TestInterruptedCommitIsFinished(t *testing.T) {
+	virtualtime.Test(t, testInterruptedCommitIsFinished)
+}
+
+func testInterruptedCommitIsFinished(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	c.putObject(key, 2000)
@@ -206,6 +231,10 @@ func TestInterruptedCommitIsFinished(t *testing.T) {
 }
 
 func TestAbandonedFragmentsWaitForAllSlots(t *testing.T) {
+	virtualtime.Test(t, testAbandonedFragmentsWaitForAllSlots)
+}
+
+func testAbandonedFragmentsWaitForAllSlots(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key, neverCommitted = "b/tile", "b/never"
 	c.putObject(key, 2000)
@@ -235,6 +264,10 @@ func TestAbandonedFragmentsWaitForAllSlots(t *testing.T) {
 }
 
 func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
+	virtualtime.Test(t, testHandoffFragmentsAreCopiedHome)
+}
+
+func testHandoffFragmentsAreCopiedHome(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
 	down := c.servers[:4]
@@ -269,6 +302,10 @@ func TestHandoffFragmentsAreCopiedHome(t *testing.T) {
 }
 
 func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
+	virtualtime.Test(t, testLongOutageRestoresSafetyWithHandoffs)
+}
+
+func testLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline / 2, ReclaimAge: time.Hour})
 	const key = "b/tile"
 	c.stop(c.servers[:2]...)
@@ -290,6 +327,10 @@ func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 }
 
 func TestBacklogWaitsForADownServerWithoutWork(t *testing.T) {
+	virtualtime.Test(t, testBacklogWaitsForADownServerWithoutWork)
+}
+
+func testBacklogWaitsForADownServerWithoutWork(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const keyCount = 50
 	c.stop(c.servers[0])
@@ -313,6 +354,10 @@ func TestBacklogWaitsForADownServerWithoutWork(t *testing.T) {
 }
 
 func TestLaggingVoterGetsWhatItMissed(t *testing.T) {
+	virtualtime.Test(t, testLaggingVoterGetsWhatItMissed)
+}
+
+func testLaggingVoterGetsWhatItMissed(t *testing.T) {
 	c := startCluster(t, 2, testTiming)
 	lagging := c.servers[6]
 	lagging.faults.SetSettings(fault.Settings{BlockInbound: []string{"proxy"}})
@@ -325,6 +370,10 @@ func TestLaggingVoterGetsWhatItMissed(t *testing.T) {
 }
 
 func TestRateChangesWhileRepairRuns(t *testing.T) {
+	virtualtime.Test(t, testRateChangesWhileRepairRuns)
+}
+
+func testRateChangesWhileRepairRuns(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObjects("tile", 20)
 	c.waitForRepair()
@@ -366,6 +415,10 @@ func flipBit(t *testing.T, disk vfs.FS, directory string, pattern []byte) (found
 }
 
 func TestScrubRepairsBitRot(t *testing.T) {
+	virtualtime.Test(t, testScrubRepairsBitRot)
+}
+
+func testScrubRepairsBitRot(t *testing.T) {
 	c := startCluster(t, 2, testTiming)
 	c.putObjects("tile", 10)
 	c.putObject("b/small", 20_000)
@@ -387,7 +440,7 @@ func TestScrubRepairsBitRot(t *testing.T) {
 
 func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
 	for _, size := range []int{20_000, 3 * erasure.MaxStripeLength} {
-		t.Run(fmt.Sprint("size=", size), func(t *testing.T) {
+		virtualtime.Run(t, fmt.Sprint("size=", size), func(t *testing.T) {
 			// A store compacts once it is idle for CheckpointInterval, and could copy a fragment before flipBit reaches it.
 			c := startCluster(t, 1, testTiming, func(options *engine.Options) { options.CheckpointInterval = time.Hour })
 			const key = "b/tile"

@@ -9,9 +9,14 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/erasure"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestSpanOutlastsItsTimeoutWhileBytesArrive(t *testing.T) {
+	virtualtime.Test(t, testSpanOutlastsItsTimeoutWhileBytesArrive)
+}
+
+func testSpanOutlastsItsTimeoutWhileBytesArrive(t *testing.T) {
 	const key = "b/layer"
 	c := startCluster(t, 1, testTiming)
 	c.putObject(key, maxFetchedStripes*erasure.MaxStripeLength)

@@ -13,6 +13,7 @@ import (
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 // twoPieceSize is the size of an object whose fragments are stored in two pieces.
@@ -67,6 +68,10 @@ func (c *testCluster) rebuildSlot(slot protocol.Slot) {
 }
 
 func TestRebuildReceivesEachByteOnceInFewRequests(t *testing.T) {
+	virtualtime.Test(t, testRebuildReceivesEachByteOnceInFewRequests)
+}
+
+func testRebuildReceivesEachByteOnceInFewRequests(t *testing.T) {
 	const tileCount = 200
 	c := startCluster(t, 1, protocol.DefaultTiming)
 	c.putObjects("tile", tileCount)
@@ -94,6 +99,10 @@ func TestRebuildReceivesEachByteOnceInFewRequests(t *testing.T) {
 }
 
 func TestWholeCopyIsTheOnlySourceOfATile(t *testing.T) {
+	virtualtime.Test(t, testWholeCopyIsTheOnlySourceOfATile)
+}
+
+func testWholeCopyIsTheOnlySourceOfATile(t *testing.T) {
 	c := startCluster(t, 1, protocol.DefaultTiming)
 	const key = "b/tile"
 	holders := c.getHolders(key)
@@ -106,6 +115,10 @@ func TestWholeCopyIsTheOnlySourceOfATile(t *testing.T) {
 }
 
 func TestRebuildContinuesFromStreamsAfterAWrongSpan(t *testing.T) {
+	virtualtime.Test(t, testRebuildContinuesFromStreamsAfterAWrongSpan)
+}
+
+func testRebuildContinuesFromStreamsAfterAWrongSpan(t *testing.T) {
 	c := startCluster(t, 1, protocol.DefaultTiming)
 	c.putObject("b/huge", twoPieceSize)
 	c.stopRepair()
@@ -122,6 +135,10 @@ func TestRebuildContinuesFromStreamsAfterAWrongSpan(t *testing.T) {
 }
 
 func TestSpansOutsideAFragmentAreNotSupplied(t *testing.T) {
+	virtualtime.Test(t, testSpansOutsideAFragmentAreNotSupplied)
+}
+
+func testSpansOutsideAFragmentAreNotSupplied(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putEachKind()
 	holders := c.getHolders("b/tile")

@@ -12,6 +12,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 const (
@@ -41,7 +42,7 @@ func startFailingQuorum(t *testing.T) *failingQuorum {
 		t.Cleanup(func() { s.faults.SetSettings(fault.Settings{}) })
 	}
 	require.NoError(t, c.newMap.AbandonRemovedHolders([]protocol.PartitionID{0}, down, nil))
-	c.client = rpc.NewClient(rpc.ClientConfig{Name: outdatedClientName, Credentials: c.credentials})
+	c.client = rpc.NewClient(rpc.ClientConfig{Name: outdatedClientName, Credentials: c.credentials, Dial: c.network.GetDialFunc()})
 	t.Cleanup(c.client.Close)
 	return c
 }
@@ -94,6 +95,10 @@ func (c *failingQuorum) assertNewEpochIsForwarded() {
 
 //mutation:requires a server forwards an epoch that it has not stored
 func TestFailingServersForwardTheEpochOfTheMap(t *testing.T) {
+	virtualtime.Test(t, testFailingServersForwardTheEpochOfTheMap)
+}
+
+func testFailingServersForwardTheEpochOfTheMap(t *testing.T) {
 	c := startFailingQuorum(t)
 	for _, s := range c.failing {
 		s.setIntercept(func(call rpc.Call, _ []byte) bool { return call.ClientName() == outdatedClientName })
@@ -104,6 +109,10 @@ func TestFailingServersForwardTheEpochOfTheMap(t *testing.T) {
 
 //mutation:requires a server forwards an epoch that it has not stored
 func TestFailingServersForwardTheEpochOfAPeer(t *testing.T) {
+	virtualtime.Test(t, testFailingServersForwardTheEpochOfAPeer)
+}
+
+func testFailingServersForwardTheEpochOfAPeer(t *testing.T) {
 	c := startFailingQuorum(t)
 	for _, s := range c.failing {
 		require.Equal(t, protocol.StatusFailed, c.sendProbe(s, c.newMap).Status, "a join must not count the server")

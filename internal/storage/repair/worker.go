@@ -23,8 +23,9 @@ type worker struct {
 	// stepHost is the Host of recovery.
 	stepHost taskHost
 	changed  chan struct{}
-	// updateMutex serializes UpdatePartition.
-	updateMutex sync.Mutex
+	// updateSemaphore serializes UpdatePartition. Its holder waits for the disk, so it is not a mutex, whose
+	// waiters would stop the virtual time of a test.
+	updateSemaphore chan struct{}
 	// defectExpiry is the uptime until which a recent write-back counts as a rebuild ahead.
 	defectExpiry atomic.Int64
 	heads        headCache
@@ -43,7 +44,10 @@ func (s *Service) getWorker(id protocol.PartitionID) *worker {
 	if w := s.workers[id].Load(); w != nil {
 		return w
 	}
-	w := &worker{service: s, id: id, changed: make(chan struct{}, 1), progress: recovery.Progress{Rebuilding: true}}
+	w := &worker{
+		service: s, id: id, changed: make(chan struct{}, 1), updateSemaphore: make(chan struct{}, 1),
+		progress: recovery.Progress{Rebuilding: true},
+	}
 	w.stepHost = w.newHost(background.UrgencyRepair)
 	w.recovery = recovery.NewRecovery(w.stepHost, s.Timing, id)
 	s.workers[id].CompareAndSwap(nil, w)

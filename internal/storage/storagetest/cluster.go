@@ -5,7 +5,6 @@ package storagetest
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,9 +20,12 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/testutil/testnet"
+	"ecstore/internal/testutil/virtualtime"
 )
 
-// Cluster is a set of servers that stop when the test ends.
+// Cluster is a set of servers that stop when the test ends. They use a network in memory in a body of
+// virtualtime.Test, and TCP otherwise.
 type Cluster struct {
 	// Nodes[i] has the ID i+1.
 	Nodes  []*Node
@@ -33,6 +35,7 @@ type Cluster struct {
 
 	t           testing.TB
 	credentials *security.Credentials
+	network     *testnet.Network
 	clusterMap  atomic.Pointer[placement.Map]
 }
 
@@ -55,7 +58,7 @@ func StartCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
 
 // StartHosts is StartCluster with a map that puts disksPerHost servers on each host, if that is more than 1.
 func StartHosts(t testing.TB, nodeCount, disksPerHost, partitionCount int) *Cluster {
-	c := &Cluster{t: t, credentials: security.GenerateCredentials()}
+	c := &Cluster{t: t, credentials: security.GenerateCredentials(), network: virtualtime.GetNetwork(t)}
 	entries := make([]placement.Node, nodeCount)
 	for i := range entries {
 		// Start replaces the address.
@@ -73,7 +76,7 @@ func StartHosts(t testing.TB, nodeCount, disksPerHost, partitionCount int) *Clus
 		node.Start(protocol.ReplicaVoter)
 		t.Cleanup(node.Stop)
 	}
-	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials})
+	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials, Dial: c.network.GetDialFunc()})
 	t.Cleanup(c.Client.Close)
 	return c
 }
@@ -109,7 +112,7 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 	})
 	require.NoError(c.t, err)
 	n.PublishMap(clusterMap, replicaState)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := c.network.Listen("127.0.0.1:0")
 	require.NoError(c.t, err)
 	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, clearingHandler{n.Server})
 	go n.transport.Serve(listener)

@@ -12,6 +12,10 @@ import (
 	"ecstore/internal/testutil/testnet"
 )
 
+// drainDuration follows the cleanups of a test, so that the goroutines that only wait for a timeout can end.
+// A goroutine that is still blocked afterwards has leaked, and fails the test.
+const drainDuration = 10 * time.Minute
+
 // networks maps the testing.TB of each running bubble to its *testnet.Network.
 var networks sync.Map
 
@@ -30,7 +34,10 @@ func Test(t *testing.T, body func(t *testing.T)) {
 		// A bubble starts in the year 2000, but several packages measure time from the start of the process.
 		time.Sleep(time.Until(realTime))
 		networks.Store(t, testnet.NewNetwork())
-		t.Cleanup(func() { networks.Delete(t) })
+		t.Cleanup(func() {
+			networks.Delete(t)
+			time.Sleep(drainDuration)
+		})
 		body(t)
 	})
 }
