@@ -21,10 +21,7 @@ const (
 	healthQueryTimeout = timeout.HealthQuery
 )
 
-var (
-	errNotLeader       = errors.New("no control member that answers is the leader")
-	errNoHealthService = errors.New("a control member supports only version 1")
-)
+var errNotLeader = errors.New("no control member that answers is the leader")
 
 // serveHealth answers a HealthQuery while the member leads.
 func (s *Server) serveHealth(w http.ResponseWriter, request *http.Request) {
@@ -60,8 +57,7 @@ func (s *Server) answerHealthQuery(ctx context.Context, prober *prober, query He
 	return operator.answerHealthQuery(ctx, prober, query)
 }
 
-// QueryHealth asks the leader of the control plane. While that supports only version 1, this process
-// probes the storage servers in its place.
+// QueryHealth asks the leader of the control plane.
 func (o *Operator) QueryHealth(ctx context.Context, credentials *security.Credentials, query HealthQuery) (*HealthAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, healthQueryTimeout)
 	defer cancel()
@@ -69,11 +65,6 @@ func (o *Operator) QueryHealth(ctx context.Context, credentials *security.Creden
 		DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout}}
 	for {
 		answer, err := o.queryMembers(ctx, client, query)
-		if errors.Is(err, errNoHealthService) {
-			prober := newOperatorProber(credentials)
-			defer prober.close()
-			return o.answerHealthQuery(ctx, prober, query)
-		}
 		if !errors.Is(err, errNotLeader) || !sleep(ctx, memberRetryDelay) {
 			return answer, err
 		}
@@ -124,8 +115,6 @@ func postHealthQuery(ctx context.Context, client *http.Client, url string, query
 	switch body, err := io.ReadAll(response.Body); {
 	case err != nil || response.StatusCode == http.StatusMisdirectedRequest:
 		return nil, errNotLeader
-	case response.StatusCode == http.StatusNotFound:
-		return nil, errNoHealthService
 	case response.StatusCode != http.StatusOK:
 		return nil, errors.New(string(bytes.TrimSpace(body)))
 	default:

@@ -6,9 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"ecstore/internal/base/admin"
 	"ecstore/internal/base/security"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/health"
@@ -94,52 +91,5 @@ func fetchReport(ctx context.Context, client *rpc.Client, m *placement.Map, node
 	if err != nil {
 		return nil, err
 	}
-	if wire.GetMessageType(payload) != wire.MessageReply {
-		return health.DecodeReport(payload)
-	}
-	// A server that supports only version 1 refuses the message, which proves that it is alive.
-	report, err := assembleVersion1Report(ctx, peer, m, node)
-	if err != nil {
-		return &health.Report{}, err
-	}
-	return report, nil
-}
-
-// assembleVersion1Report uses the totals on the server's admin address. Unless those show every slot to be
-// complete, it probes the partitions one by one. Such a server reports nothing about its disk.
-func assembleVersion1Report(ctx context.Context, peer *rpc.Peer, m *placement.Map, node *placement.Node) (_ *health.Report, err error) {
-	report := new(health.Report)
-	if report.MapVersion, err = admin.GetMapVersion(ctx, node.AdminAddress, node.Name); err != nil {
-		return nil, err
-	}
-	if report.Status, err = admin.GetStorageStatus(ctx, node.AdminAddress); err != nil {
-		return nil, err
-	}
-	status := report.Status
-	for index := range m.Partitions {
-		if _, isHolder := m.Partitions[index].FindSlot(node.ID); isHolder {
-			report.Slots = append(report.Slots, health.SlotReport{Partition: protocol.PartitionID(index)})
-		}
-	}
-	if len(report.Slots) == 0 || status.VoterPartitions == len(report.Slots) && status.UnsettledKeys == 0 {
-		return report, nil
-	}
-	// The totals name no partition, so they count against all.
-	for fragmentCount := range protocol.DataFragmentCount {
-		report.Slots[0].UnfoundCount += int64(status.Repair.ObjectsByFragments[fragmentCount])
-	}
-	hasUnresolvedKeys := report.Slots[0].UnfoundCount > 0 || status.Repair.AbstainingKeys > 0
-	var probes errgroup.Group
-	for index := range report.Slots {
-		probes.Go(func() error {
-			slot := &report.Slots[index]
-			reply, err := scanPartition(ctx, peer, m, &protocol.ScanRequest{Partition: slot.Partition})
-			if err == nil {
-				slot.ReplicaState, slot.LacksFragments = reply.ReplicaState, reply.Rebuilding || hasUnresolvedKeys
-				slot.UnsettledKeyCount = (status.UnsettledKeys + int64(len(report.Slots)) - 1) / int64(len(report.Slots))
-			}
-			return err
-		})
-	}
-	return report, probes.Wait()
+	return health.DecodeReport(payload)
 }

@@ -7,12 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
-	"ecstore/internal/rpc/wire"
 )
 
 // Config configures a Cluster.
@@ -83,14 +81,6 @@ func (c *Cluster) GetTiming() protocol.Timing { return c.config.Timing }
 
 // GetMap returns the newest cluster map.
 func (c *Cluster) GetMap() *placement.Map { return c.config.GetMap() }
-
-// AppendScheduling begins a message to a server. It appends nothing at cluster version 1.
-func (c *Cluster) AppendScheduling(buffer []byte, scheduling wire.Scheduling) []byte {
-	if c.GetMap().ClusterVersion < format.Version2 {
-		return buffer
-	}
-	return wire.AppendScheduling(buffer, scheduling)
-}
 
 func (c *Cluster) getView() *view {
 	if current := c.view.Load(); current.clusterMap == c.config.GetMap() {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -83,12 +82,12 @@ func (n *Node) probeDiskIfDue(route *protocol.Route, now time.Duration) {
 	p.sendMessage(p.receiveFragment, wire.AppendRequest(p.buildHeader(), &protocol.Request{
 		Kind: protocol.RequestRead, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
 		Fetch:       protocol.Fetch{Mode: protocol.FetchDurable, Stream: p.stream},
-		IsDiskProbe: n.cluster.GetMap().ClusterVersion >= format.Version2,
+		IsDiskProbe: true,
 	}))
 }
 
 func (p *diskProbe) buildHeader() []byte {
-	return p.node.cluster.AppendScheduling(nil, wire.Scheduling{Timeout: p.node.cluster.config.Timing.Deadline})
+	return wire.AppendScheduling(nil, wire.Scheduling{Timeout: p.node.cluster.config.Timing.Deadline})
 }
 
 func (p *diskProbe) sendMessage(receiver rpc.ReceiverFunc, message rpc.Bytes) {

@@ -102,7 +102,7 @@ var events = sync.Pool{New: func() any { return new(event) }}
 
 // AppendTo implements rpc.Encoder.
 func (e *event) AppendTo(buffer []byte) []byte {
-	return wire.AppendRequest(e.cluster.AppendScheduling(buffer, e.scheduling), e.request)
+	return wire.AppendRequest(wire.AppendScheduling(buffer, e.scheduling), e.request)
 }
 
 // Execute starts operation and returns its error once it is done. The caller may then read its

@@ -7,7 +7,7 @@ import (
 )
 
 // The annex and the date are registers that few objects have. Their values follow the headers in State.Values, so that they
-// need no field of their own in messages, records, caches and listings. They need format 3.
+// need no field of their own in messages, records, caches and listings.
 
 // AnnexSeparator precedes each of the two values, which must not contain it.
 const AnnexSeparator = "\x00"

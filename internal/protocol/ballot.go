@@ -45,7 +45,7 @@ type Consensus struct {
 	Promise, Accepted Ballot
 	// Proposal is that of Accepted. It is nil if that was empty, or is resolved.
 	Proposal *Proposal
-	// Decisions is the encoded decisionList of Accepted, or empty. It needs format 3.
+	// Decisions is the encoded decisionList of Accepted, or empty.
 	Decisions string
 	// Guarded is the newest version whose metadata a condition has depended on.
 	Guarded Version

@@ -16,7 +16,7 @@ const (
 	ErrGuarded Refusal = "a concurrent conditional change depends on the replaced metadata"
 )
 
-// Condition decides whether a change may replace a state. It needs cluster version 2.
+// Condition decides whether a change may replace a state.
 type Condition struct {
 	// Check returns nil if the change may replace current, which need not be live. Its error fails the change.
 	// wallNanos is the servers' time. It may be called several times, and must not block.

@@ -30,7 +30,7 @@ func (id *StateID) getWriteTime() DataTimestamp {
 }
 
 // saveWriteTime precedes an update of the headers. It keeps getWriteTime in the writer of the date's timestamp, which breaks no ties.
-// Unlike a conditional write, an update commits no unfinished version first, so it must not fence one. It needs format 3.
+// Unlike a conditional write, an update commits no unfinished version first, so it must not fence one.
 func (id *StateID) saveWriteTime() {
 	if id.Version.Rank != 0 && !mutation.IsDisabled("a header update moves no fence") {
 		id.Metadata[RegisterDate].writer = id.getWriteTime().dataNanos

@@ -23,7 +23,6 @@ type Fragment struct {
 	// a source of its intact chunks until a MutationLand replaces it.
 	IsDamaged bool
 	// HasCopy says that the stored bytes, which Size counts, are a whole copy that contains the fragment.
-	// It needs format 2.
 	HasCopy bool
 	// Timestamp and Rank are those of the version, once a commit or a confirm has told them.
 	Timestamp DataTimestamp
@@ -48,7 +47,6 @@ type KeyState struct {
 	JoinEpoch Epoch
 	// Fragments is in landing order, and excludes retired fragments.
 	Fragments []Fragment
-	// Consensus needs format 2.
 	Consensus *Consensus
 }
 
@@ -159,7 +157,7 @@ const (
 	MutationMergeConsensus
 	// MutationDropConsensus removes the record's Consensus, if it still has the ballots and the reservation of Consensus.
 	MutationDropConsensus
-	// MutationReopen clears Complete if the record lacks the fragment of Home. Unlike a confirm, it is synced. It needs format 2.
+	// MutationReopen clears Complete if the record lacks the fragment of Home. Unlike a confirm, it is synced.
 	MutationReopen
 )
 
@@ -176,7 +174,7 @@ type Mutation struct {
 	// KeepsFragments (Forget) and JoinEpoch (Commit) need format 2.
 	KeepsFragments bool
 	JoinEpoch      Epoch
-	// ChecksFence (Commit) leaves a marker that fences State unchanged. It needs format 3.
+	// ChecksFence (Commit) leaves a marker that fences State unchanged.
 	ChecksFence bool
 	// KeepsLaterLanding limits MutationDropFragment to the landing of Fragment. A repeated multipart
 	// completion lands an abandoned version again.

@@ -18,7 +18,7 @@ const (
 	RequestBallot
 	// RequestDiscard is one-way, and removes a fragment whose writer knows that its version is never committed.
 	RequestDiscard
-	// RequestReserve merges the Reservation of an unconditional change. It needs format 3.
+	// RequestReserve merges the Reservation of an unconditional change.
 	RequestReserve
 )
 

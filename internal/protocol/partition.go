@@ -23,10 +23,9 @@ type Partition struct {
 	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
 	// server's change feed.
 	ReclaimedSequence uint64
-	// Floors need format 2.
-	Floors Floors
+	Floors            Floors
 	// MarkerFloor says that this disk has a marker of every key whose current version is live and not above it, unless
-	// the server counts as empty on that key. No server learns it from another. It needs format 3.
+	// the server counts as empty on that key. No server learns it from another.
 	MarkerFloor DataTimestamp
 	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.

@@ -16,7 +16,7 @@ const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisec
 // minReservationWait applies to a reservation that looks old, since wrong clocks can cause that while its writer is running.
 const minReservationWait = 340 * time.Millisecond
 
-// Reservation bounds the states that unconditional changes of one key may have sent in a commit. It needs format 3.
+// Reservation bounds the states that unconditional changes of one key may have sent in a commit.
 type Reservation struct {
 	// Write has the newest version of a PUT or DELETE, and the latest header timestamp or renewal time of any.
 	Write StateID

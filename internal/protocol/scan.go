@@ -26,13 +26,13 @@ type ScanRequest struct {
 	Assignment Assignment
 	ScanResume
 	Keys []string
-	// Known is empty, or has for each of Keys a state that the sender has. It allows abbreviated entries, and needs format 3.
+	// Known is empty, or has for each of Keys a state that the sender has. It allows abbreviated entries.
 	Known []StateID
 	// Changes are commits and confirms to execute first.
 	Changes []Request
 	// Floors are merged into the server's before it reports any key.
 	Floors Floors
-	// OmitsComplete limits ScanChanges to the keys with a Consensus. It needs format 3.
+	// OmitsComplete limits ScanChanges to the keys with a Consensus.
 	OmitsComplete bool
 }
 

@@ -56,7 +56,7 @@ func (k *KeyState) hasRecentCommit(now Instant) bool {
 // it sends reply, and pass to Reply.OmitFragment if that fails.
 //
 // A server verifies small fragments without being asked, so that one follow-up of a read can both fetch and
-// write back. A voter of cluster version 1 does not, which Reply.IsVerified tells the read.
+// write back. Reply.IsVerified tells the read whether it has.
 func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, reply *Reply) []Fragment {
 	if !request.Describe || !request.Verify && mutation.IsDisabled("a first reply verifies old unconfirmed fragments") {
 		return fragments

@@ -49,10 +49,10 @@ type WriteOptions struct {
 	// Placements, if not nil, says where the earlier pieces of a large object went. The last piece
 	// follows them, and cannot be handed off.
 	Placements *Placements
-	// StoresCopy gives the land of the copy slot Upload.HasCopy. It needs format 2 and Marker.AllowsCopy.
+	// StoresCopy gives the land of the copy slot Upload.HasCopy. It needs Marker.AllowsCopy.
 	StoresCopy bool
 	// DiscardsOnFailure says that no other Write has Version, so that a failure before the commit may remove the
-	// fragments. It needs format 2.
+	// fragments.
 	DiscardsOnFailure bool
 	// Condition, if not nil, takes a ConditionalChange instead of a Write.
 	Condition *Condition

@@ -39,7 +39,7 @@ type Config struct {
 	CacheBytes int64
 	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
 	SpoolDirectory string
-	// Now is the wall clock. It dates changes only at cluster version 1, whose servers do not report theirs.
+	// Now is the wall clock. It only checks the servers' clocks, which date the changes.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

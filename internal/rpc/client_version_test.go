@@ -19,7 +19,7 @@ func TestClientRefusesAServerBelowTheClusterVersion(t *testing.T) {
 			return
 		}
 		defer tcp.Close()
-		offer := greeting{Magic: wireMagic, MinVersion: format.Version1, MaxVersion: format.Version2}
+		offer := greeting{Magic: wireMagic, MinVersion: format.Version1, MaxVersion: format.Version3}
 		h := handshake{stream: tcp, credentials: testCredentials, transcript: appendValue(nil, offer)}
 		tcp.Write(h.transcript)
 		if remote, err := h.readHello(clientMACPurpose, format.Version1); err == nil {
@@ -28,7 +28,7 @@ func TestClientRefusesAServerBelowTheClusterVersion(t *testing.T) {
 	}()
 	client := NewClient(ClientConfig{Credentials: testCredentials})
 	defer client.Close()
-	client.RaiseMinVersion(format.Version3)
+	client.RaiseMinVersion(format.Version4)
 	_, err = client.GetPeer(1, listener.Addr().String()).Exchange(t.Context(), LaneRepair, Bytes{0})
-	require.ErrorContains(t, err, "wire_version=2, below cluster_version=3")
+	require.ErrorContains(t, err, "wire_version=3, below cluster_version=4")
 }

@@ -20,7 +20,7 @@ const (
 	headerSize     = 16
 )
 
-// From wire version 2 on, consecutive frames may form a group with one checksum, which is in the last frame and
+// Consecutive frames may form a group with one checksum, which is in the last frame and
 // first covers all bytes of the others. The first frame then has groupFlag in its kind, and the offset of the last
 // instead of a checksum. Any other frame is a group of one.
 const groupFlag = 0x80
@@ -34,11 +34,11 @@ const (
 	// The following kinds have no payload and replace a reply that the server discarded.
 	kindReplyTooLarge
 	kindReplyQueueFull
-	// kindChannelClosed says that the Server of the frame's channel has stopped. Wire version 1 lacks it.
+	// kindChannelClosed says that the Server of the frame's channel has stopped.
 	kindChannelClosed
 )
 
-// channelID selects one boot of one Server of a Host. From wire version 2 on, it is the top of a call id.
+// channelID selects one boot of one Server of a Host. It is the top of a call id.
 type channelID uint16
 
 // dialedChannel stands for the Server that accepted the connection.
@@ -46,7 +46,7 @@ const dialedChannel channelID = 0
 
 const channelShift = 48
 
-// From wire version 2 on, the 4 bits below the channelID are the milliseconds for which the reply to a
+// The 4 bits below the channelID are the milliseconds for which the reply to a
 // change may wait to share a write.
 const (
 	replyDelayShift = channelShift - 4

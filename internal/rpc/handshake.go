@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// minWireVersion is the lowest wire version of a connection. No older release takes part in a rolling upgrade.
+	minWireVersion   = format.Version3
 	maxNameSize      = 255
 	clientMACPurpose = "rpc client hello"
 	serverMACPurpose = "rpc server hello"
@@ -31,7 +33,7 @@ type greeting struct {
 	Nonce      [16]byte
 }
 
-// helloHeader starts a hello. NameSize bytes of name follow it, then from version 2 on a
+// helloHeader starts a hello. NameSize bytes of name follow it, then a
 // helloIdentity and its routes, and a MAC.
 type helloHeader struct {
 	Version  format.Version
@@ -84,7 +86,7 @@ type hello struct {
 
 // compareHellos returns an error unless the client has reached the server that it expects.
 func compareHellos(client, server hello) error {
-	if client.version >= format.Version2 && client.ClusterDigest != server.ClusterDigest {
+	if client.ClusterDigest != server.ClusterDigest {
 		return fmt.Errorf("%w: client %q and server %q belong to different clusters", ErrWrongNode, client.name, server.name)
 	}
 	if client.nodeID != server.nodeID {
@@ -172,8 +174,8 @@ func (g greeting) validateOffer(serverAddress net.Addr) error {
 	switch {
 	case g.Magic != wireMagic:
 		return fmt.Errorf("%w: greeting starts with %q, expected %q", ErrProtocol, g.Magic[:], wireMagic[:])
-	case format.Latest < g.MinVersion || format.Version1 > g.MaxVersion:
-		return fmt.Errorf("%w: server supports wire versions %d to %d, client at most %d", ErrProtocol, g.MinVersion, g.MaxVersion, format.Latest)
+	case format.Latest < g.MinVersion || minWireVersion > g.MaxVersion:
+		return fmt.Errorf("%w: server supports wire versions %d to %d, client %d to %d", ErrProtocol, g.MinVersion, g.MaxVersion, minWireVersion, format.Latest)
 	case !g.UsesTLS && !isLoopback(serverAddress):
 		return fmt.Errorf("%w: server offers no TLS on non-loopback address %s", ErrAuthentication, serverAddress)
 	}
@@ -188,14 +190,12 @@ func (h *handshake) writeHello(local hello, purpose string) error {
 	rand.Read(header.Nonce[:])
 	start := len(h.transcript)
 	h.transcript = append(appendValue(h.transcript, header), name...)
-	if local.version >= format.Version2 {
-		local.RouteCount = uint8(len(local.routes))
-		h.transcript = appendValue(h.transcript, local.helloIdentity)
-		for _, listed := range local.routes {
-			name := truncateName(listed.name)
-			listed.NameSize = uint8(len(name))
-			h.transcript = append(appendValue(h.transcript, listed.routeHeader), name...)
-		}
+	local.RouteCount = uint8(len(local.routes))
+	h.transcript = appendValue(h.transcript, local.helloIdentity)
+	for _, listed := range local.routes {
+		name := truncateName(listed.name)
+		listed.NameSize = uint8(len(name))
+		h.transcript = append(appendValue(h.transcript, listed.routeHeader), name...)
 	}
 	h.transcript = append(h.transcript, h.credentials.ComputeMAC(purpose, h.transcript)...)
 	_, err := h.stream.Write(h.transcript[start:])
@@ -212,7 +212,8 @@ func (h *handshake) readHello(purpose string, minVersion format.Version) (hello,
 	name, mac := make([]byte, header.NameSize), make([]byte, security.MACSize)
 	var identity helloIdentity
 	err := h.readValue(name)
-	if err == nil && header.Version >= format.Version2 {
+	// The all-zero hello that reports another secret has no identity.
+	if err == nil && header.Version != 0 {
 		err = h.readValue(&identity)
 	}
 	var routes []route

@@ -93,18 +93,18 @@ func TestNewerBootSupersedesAnOlderOne(t *testing.T) {
 	require.EqualValues(t, 2, <-reported)
 }
 
-func TestRaisedMinVersionDisconnectsVersion1(t *testing.T) {
+func TestRaisedMinVersionDisconnectsVersion3(t *testing.T) {
 	listener, server := listenOnLoopback(t), NewServer(ServerConfig{NodeID: testNodeID, Credentials: testCredentials}, echoHandler)
 	defer server.Close()
 	go server.Serve(listener)
-	dialVersion1 := func() (net.Conn, error) {
+	dialVersion3 := func() (net.Conn, error) {
 		h := handshake{stream: dialTestServer(t, listener.Addr().String()), credentials: testCredentials}
 		require.NoError(t, h.readValue(new(greeting)))
-		require.NoError(t, h.writeHello(hello{version: format.Version1, nodeID: testNodeID, name: "old-proxy"}, clientMACPurpose))
-		_, err := h.readHello(serverMACPurpose, format.Version1)
+		require.NoError(t, h.writeHello(hello{version: format.Version3, nodeID: testNodeID, name: "old-proxy", helloIdentity: newHelloIdentity("", 0)}, clientMACPurpose))
+		_, err := h.readHello(serverMACPurpose, format.Version3)
 		return h.stream, err
 	}
-	old, err := dialVersion1()
+	old, err := dialVersion3()
 	require.NoError(t, err)
 	require.NoError(t, awaitCall(t, newTestPeer(t, ClientConfig{}, listener.Addr().String()), "request"))
 	require.Empty(t, server.TakeOldClient())
@@ -114,9 +114,9 @@ func TestRaisedMinVersionDisconnectsVersion1(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "old-proxy", server.TakeOldClient())
 	require.Empty(t, server.TakeOldClient())
-	server.RaiseMinVersion(format.Version2)
+	server.RaiseMinVersion(format.Version4)
 	requireClosed(t, old)
-	_, err = dialVersion1()
+	_, err = dialVersion3()
 	require.Error(t, err)
 	require.NoError(t, awaitCall(t, newTestPeer(t, ClientConfig{}, listener.Addr().String()), "request"))
 }
@@ -168,6 +168,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
 		"wire versions 5 to 6": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 5, MaxVersion: 6}),
+		"wire versions 1 to 2": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 1, MaxVersion: 2}),
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {
 		address := startMockServer(t, func(tcp net.Conn) { tcp.Write(encoded) })
@@ -202,7 +203,7 @@ func FuzzHello(f *testing.F) {
 			remote.Write(input)
 			remote.Close()
 		}()
-		_, err := (&handshake{stream: local, credentials: testCredentials}).readHello(clientMACPurpose, format.Version1)
+		_, err := (&handshake{stream: local, credentials: testCredentials}).readHello(clientMACPurpose, format.Version3)
 		require.Error(t, err)
 	})
 }

@@ -26,7 +26,7 @@ func (c *Client) observeIncarnationLocked(id uint32, incarnation uint64) {
 	}
 }
 
-// isSuperseded is false for incarnation 0, which a channel has before its handshake and at wire version 1.
+// isSuperseded is false for incarnation 0, which a channel has before its handshake.
 func isSuperseded(incarnation, newest uint64) bool { return incarnation != 0 && incarnation < newest }
 
 func (c *Client) getIncarnation(id uint32) uint64 {

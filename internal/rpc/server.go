@@ -44,7 +44,7 @@ type ServerConfig struct {
 	// Name identifies this process in the fault settings of clients. It is
 	// truncated to 255 bytes. Default: "storage-" followed by NodeID.
 	Name string
-	// MinVersion is the lowest accepted wire version. Default: format.Version1.
+	// MinVersion is the lowest accepted wire version. Values below minWireVersion count as that.
 	MinVersion format.Version
 	// Credentials is required.
 	Credentials *security.Credentials
@@ -90,7 +90,7 @@ func NewServer(config ServerConfig, handler Handler) *Server {
 		panic("rpc: ServerConfig.Credentials is nil")
 	}
 	config.Name = cmp.Or(config.Name, fmt.Sprintf("storage-%d", config.NodeID))
-	config.MinVersion = cmp.Or(config.MinVersion, format.Version1)
+	config.MinVersion = max(config.MinVersion, minWireVersion)
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 128<<20)
 	config.StallTimeout = cmp.Or(config.StallTimeout, timeout.RPCStall)
 	lifetime, endLifetime := context.WithCancel(context.Background())
@@ -155,7 +155,6 @@ func (s *Server) Close() {
 	channels, connections := slices.Collect(maps.Keys(s.channels)), slices.Collect(maps.Keys(s.host.connections))
 	// The connections that s has accepted retain it.
 	s.handler, s.channels = nil, nil
-	s.closeConnectionsLocked(format.Version2, ErrClosed)
 	s.host.mutex.Unlock()
 	if s.config.Host == nil {
 		s.host.Close()
@@ -164,9 +163,7 @@ func (s *Server) Close() {
 		channel.detachHandler()
 	}
 	for _, connection := range connections {
-		if connection.version >= format.Version2 {
-			connection.announceClosedChannel(s.channelID)
-		}
+		connection.announceClosedChannel(s.channelID)
 	}
 	s.listeners.Wait()
 }
@@ -239,15 +236,9 @@ func (s *Server) RaiseMinVersion(version format.Version) {
 	s.host.mutex.Lock()
 	defer s.host.mutex.Unlock()
 	s.config.MinVersion = max(s.config.MinVersion, version)
-	s.closeConnectionsLocked(version, errVersionRaised)
-}
-
-// closeConnectionsLocked closes the connections to s whose wire version is below version.
-func (s *Server) closeConnectionsLocked(version format.Version, cause error) {
 	for connection := range s.host.connections {
-		// A connection of version 1 reaches only the Server that accepted it.
-		if connection.version < version && (connection.dialed == s || connection.version >= format.Version2) {
-			connection.closeLink(cause)
+		if connection.version < version {
+			connection.closeLink(errVersionRaised)
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (c *serverConnection) findChannel(callID uint64) *serverChannel {
 }
 
 func (c *serverConnection) resolveChannelID(callID uint64) channelID {
-	if id := getChannelID(callID); id != dialedChannel && c.version >= format.Version2 {
+	if id := getChannelID(callID); id != dialedChannel {
 		return id
 	}
 	return c.dialed.channelID

@@ -85,7 +85,7 @@ func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 	if !call.enqueueReplyAndLock(encoder) {
 		return
 	}
-	if delay := decodeReplyDelay(call.id); delay > 0 && call.GetVersion() >= format.Version2 {
+	if delay := decodeReplyDelay(call.id); delay > 0 {
 		call.channel.connection.deferFlushAndUnlock(delay)
 		return
 	}

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 )
@@ -61,7 +60,7 @@ func (s *Server) checkCopySpace() (mustDiscard bool) {
 }
 
 func (s *Server) acceptsCopies() bool {
-	return s.copies.hasSpace.Load() && s.store.GetFormat() >= format.Version2
+	return s.copies.hasSpace.Load()
 }
 
 // copyCursor is where the search for copies continues.

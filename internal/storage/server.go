@@ -19,7 +19,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/base/fault"
-	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -169,7 +168,7 @@ func (p *pingEncoder) AppendTo(destination []byte) []byte {
 
 // SetRebuilding sets wire.PingReply.IsRebuilding.
 func (s *Server) SetRebuilding(isRebuilding bool) {
-	s.isRebuilding.Store(isRebuilding && s.store.GetFormat() >= format.Version3)
+	s.isRebuilding.Store(isRebuilding)
 }
 
 // classifyError converts an error of the store to a status.
@@ -181,8 +180,7 @@ func (s *Server) classifyError(key string, err error) protocol.Status {
 		return protocol.StatusOverloaded
 	}
 	s.logWarning("request failed", key, err)
-	// A server with store format 2 accepts no connection of version 1, which lacks the status.
-	if errors.Is(err, engine.ErrNoSpace) && s.store.GetFormat() >= format.Version2 {
+	if errors.Is(err, engine.ErrNoSpace) {
 		return protocol.StatusNoSpace
 	}
 	return protocol.StatusFailed

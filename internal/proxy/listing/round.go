@@ -173,7 +173,7 @@ func (r *round) sendRequest(id protocol.NodeID, limit int) {
 		KeyRange: r.keys, Limit: min(limit, r.maxServerLimit), Partitions: r.holdings[id], SkippedPrefixes: r.skippedPrefixes, ExampleKeys: r.exampleKeys[id],
 	}
 	cluster := r.lister.cluster
-	header := cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
+	header := wire.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
 	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneListing, &listEncoder{header, request}, r, uint32(id)) == nil {
 		if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
 			r.awaitedHealthyCount++

@@ -60,7 +60,7 @@ func (e *Encoder) AddSlowSlots(slots protocol.SlotSet) bool {
 }
 
 // Rewind returns e to the start of the body, and reports whether it could. landed holds the fragments of LandLeadingPieces
-// that end with the current piece. With shouldDiscard, which needs format 2, they are removed once they have been read.
+// that end with the current piece. With shouldDiscard, they are removed once they have been read.
 func (e *Encoder) Rewind(landed protocol.Placements, shouldDiscard bool) bool {
 	p := e.pipeline
 	if p == nil || !landed.IsRebuildable() {

@@ -57,7 +57,7 @@ func (s *Streams) buildHeader(rangeLength int64) []byte {
 	if rangeLength > erasure.MaxStripeLength {
 		scheduling.Priority = admission.PriorityBulk
 	}
-	return s.cluster.AppendScheduling(nil, scheduling)
+	return wire.AppendScheduling(nil, scheduling)
 }
 
 // GetHedgeDelay implements fetch.LatencyModel.

@@ -5,7 +5,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// assignmentHasHistory is a bit of version 2 beside the joining slots.
+// assignmentHasHistory is a bit beside the joining slots.
 const assignmentHasHistory protocol.SlotSet = 1 << protocol.SlotCount
 
 // AppendAssignment appends the membership of a partition.

@@ -1,10 +1,10 @@
 package wire
 
-// Version 2 is a superset of version 1, so one decoder reads both, and an encoder produces version 1
-// as long as the values that version 2 added are zero. Whoever sets such a value checks first: a
+// Each wire version is a superset of the previous one, so one decoder reads all, and an encoder produces an
+// older version as long as the newer values are zero. Whoever sets such a value checks first: a
 // client the cluster version, a server the version of the connection (rpc.Call.GetVersion).
 
-// fieldTag introduces an optional field of version 2. Such fields end a message, in ascending order of
+// fieldTag introduces an optional field. Such fields end a message, in ascending order of
 // their tags, and are omitted if they are zero. Each message type numbers its own from 1.
 type fieldTag uint8
 

@@ -13,7 +13,7 @@ const (
 	timeoutUnit          = time.Millisecond
 )
 
-// Scheduling is the header that may precede any message to a server, from version 2 on.
+// Scheduling is the header that may precede any message to a server.
 type Scheduling struct {
 	Priority admission.Priority
 	// Timeout is how long after its arrival the request is still worth starting. It is relative, because an

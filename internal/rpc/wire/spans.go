@@ -5,7 +5,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// The messages with which a storage server fetches fragments in bulk, from version 2 on.
+// The messages with which a storage server fetches fragments in bulk.
 const (
 	MessageSpanRequest = MessageRecoveryScanReply + 1 + iota
 	MessageSpanReply

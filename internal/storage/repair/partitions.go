@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
@@ -100,18 +99,7 @@ func (s *Service) createFirstPartitions(ctx context.Context) error {
 
 // storePartition makes view durable, and then publishes it.
 func (s *Service) storePartition(id protocol.PartitionID, view *protocol.Partition) error {
-	stored := *view
-	if err := s.store.GetFormat().Require(format.Version2, "a change of holder"); err != nil {
-		// A server that was down during the activation can hear from a peer before it gets the map.
-		if view.Assignment.History != nil {
-			return fmt.Errorf("store partition %d: %w", id, err)
-		}
-		// In format 1, only an empty server ignores its cursors.
-		if view.IgnoresCursors {
-			stored.ReplicaState, stored.IgnoresCursors = max(view.ReplicaState, protocol.ReplicaEmpty), false
-		}
-	}
-	if err := s.putRecord(partitionRecordPrefix+strconv.FormatUint(uint64(id), 10), wire.AppendPartition(nil, &stored)); err != nil {
+	if err := s.putRecord(partitionRecordPrefix+strconv.FormatUint(uint64(id), 10), wire.AppendPartition(nil, view)); err != nil {
 		return fmt.Errorf("store partition %d: %w", id, err)
 	}
 	s.publishPartition(id, view)

@@ -36,7 +36,7 @@ func (r *rebuilder) openSources() *rebuildSources {
 	config := fetch.Config{
 		Transport: s, Latency: s, Partition: r.worker.id, Epoch: r.assignment.Epoch, Key: r.Key,
 		Version: r.State.ID.Version.ID, Stream: protocol.StreamID(rand.Uint64() | 1),
-		Header: s.service.cluster.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityBackground, Timeout: s.service.Timing.Deadline}),
+		Header: wire.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityBackground, Timeout: s.service.Timing.Deadline}),
 	}
 	for slot := range protocol.Slot(min(len(s.sources), protocol.MaxSourceCount)) {
 		indexes := s.sources[slot].Indexes

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/usage"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -15,13 +14,7 @@ func (s *Service) handleUsage(call rpc.Call, payload []byte) {
 		call.Reply(new(usage.Reply))
 		return
 	}
-	s.startTask(func() {
-		reply := s.sumUsage(request)
-		if call.GetVersion() < format.Version3 {
-			reply.Digests = nil
-		}
-		call.Reply(reply)
-	})
+	s.startTask(func() { call.Reply(s.sumUsage(request)) })
 }
 
 func (s *Service) sumUsage(request *usage.Request) *usage.Reply {
