@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
@@ -74,7 +76,8 @@ func newResumeCommand() *cobra.Command {
 				err = replayCatalogLog(ctx, s, true)
 			}
 		}
-		if err != nil {
+		// The replay needs cluster version 3, and the version rises only after the resume.
+		if err != nil && !errors.Is(err, format.ErrUpgradePending) {
 			return err
 		}
 		if err := s.ResumeMembership(ctx, s.credentials, force); err != nil {

@@ -23,7 +23,7 @@ const barrierInterval = 5 * time.Millisecond
 
 var errNoLease = errors.New("the copy of the catalog may be incomplete without the control plane")
 
-var errCatalogBehind = errors.New("this proxy knows of a change of the catalog or of the cluster version that it cannot read")
+var errCatalogBehind = errors.New("this proxy knows of a change of the catalog that it cannot read")
 
 // CheckCatalog returns an error while lookups fail because the copy of the catalog may lack a change. It does not block.
 func (c *Client) CheckCatalog() error {
@@ -33,12 +33,13 @@ func (c *Client) CheckCatalog() error {
 	return c.checkKnownChanges()
 }
 
-// checkKnownChanges returns an error while the copy of the catalog is known to lack a change.
+// checkKnownChanges returns an error while the copy of the catalog is known to lack a change, and below cluster version 3.
 func (c *Client) checkKnownChanges() error {
 	current := c.state.Load()
-	// The log exists only from cluster version 2 on.
-	isMapBehind := current.catalog.LogSequence > 0 && current.clusterMap.ClusterVersion < format.Version2
-	if isMapBehind || current.knownSequence > current.catalog.LogSequence && (current.catalogRevision == 0 || !c.HasLease()) {
+	if err := current.clusterMap.ClusterVersion.Require(format.MinOperational, "serving requests"); err != nil {
+		return err
+	}
+	if current.knownSequence > current.catalog.LogSequence && (current.catalogRevision == 0 || !c.HasLease()) {
 		return errCatalogBehind
 	}
 	return nil
@@ -56,8 +57,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (*catalog.Bucket, e
 	return lookUpEntry(ctx, c, func(s *state) *catalog.Bucket { return s.catalog.Buckets[name] }, catalog.ErrNoSuchBucket)
 }
 
-// lookUpEntry reports an entry as missing only when the replica is known to have every entry. A lease
-// proves that, except at cluster version 1, where the creator of an entry may not wait for the replicas.
+// lookUpEntry reports an entry as missing only when the replica is known to have every entry, which a lease proves.
 func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, errMissing error) (*T, error) {
 	if err := c.confirmCatalog(ctx, maxCatalogAge); err != nil {
 		return nil, err
@@ -68,11 +68,7 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 	if !c.HasLease() {
 		return nil, errNoLease
 	}
-	if c.GetClusterVersion() < format.Version2 {
-		if err := c.waitForCurrentCatalog(ctx); err != nil {
-			return nil, err
-		}
-	}
+	// The entry may have arrived together with the lease.
 	if entry := find(c.state.Load()); entry != nil {
 		return entry, nil
 	}
@@ -80,7 +76,7 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 }
 
 // ListBuckets implements catalog.Catalog. Without a lease it needs a new probe, because CreateBucket
-// does not wait for such a proxy. No probe finds a bucket from cluster version 1 until the log has started.
+// does not wait for such a proxy. No probe finds a bucket from before the log until the log has started.
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	controlPlaneError := errNoLease
 	if c.HasLease() {
@@ -159,10 +155,22 @@ func (d database) countDeletions(ctx context.Context, name string) (int64, error
 	return response.Responses[0].GetResponseRange().Count + response.Responses[1].GetResponseRange().Count, nil
 }
 
-// InsertBucket adds bucket to etcd, or returns catalog.ErrBucketExists. It waits for no proxy or storage server.
-func (d database) InsertBucket(ctx context.Context, bucket catalog.Bucket) error {
-	_, err := d.changeCatalog(ctx, nil, format.Version2, newInsertion(bucket))
-	return err
+// InsertBucket adds bucket to a new cluster whose storage servers have not started, or returns catalog.ErrBucketExists.
+// The first entry of the log then includes it.
+func (o *Operator) InsertBucket(ctx context.Context, bucket catalog.Bucket) error {
+	m, err := o.readMap(ctx)
+	if err != nil {
+		return err
+	}
+	key := bucketPrefix + bucket.Name
+	contents := catalog.Contents{Buckets: map[string]*catalog.Bucket{bucket.Name: &bucket}}
+	conditions := []clientv3.Cmp{hasRevision(key, 0), hasRevision(logSequenceKey, 0), hasRevision(restoredSequenceKey, 0)}
+	response, err := o.commit(ctx, conditions, append(putEntries(contents, m.ClusterVersion), touchCatalog())...)
+	if err != nil || response.Succeeded {
+		return err
+	}
+	_, _, err = o.readValue(ctx, key, fmt.Errorf("cannot insert bucket %q directly, because the catalog's log has started: create it through a proxy", bucket.Name))
+	return cmp.Or(err, catalog.ErrBucketExists)
 }
 
 func newInsertion(bucket catalog.Bucket) catalogEdit {
@@ -182,9 +190,6 @@ func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, updat
 		update(current)
 		return current, nil
 	})
-	if err == nil && c.GetClusterVersion() < format.Version2 {
-		err = c.log.StoreConfiguration(func() *catalog.Bucket { return c.state.Load().catalog.Buckets[bucket.Name] })
-	}
 	if err != nil {
 		return err
 	}
@@ -193,11 +198,7 @@ func (c *Client) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, updat
 
 // DeleteBucket implements catalog.Catalog, with the visibility of UpdateBucket.
 func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error {
-	var deletedPrefix string
-	if c.GetClusterVersion() >= format.Version2 {
-		deletedPrefix = marked.FormatKey("")
-	}
-	err := c.changeBucket(ctx, marked, deletedPrefix, func(current *catalog.Bucket) (*catalog.Bucket, error) {
+	err := c.changeBucket(ctx, marked, marked.FormatKey(""), func(current *catalog.Bucket) (*catalog.Bucket, error) {
 		if current.DeletionToken != marked.DeletionToken {
 			return nil, catalog.ErrDeletionCanceled
 		}
@@ -206,10 +207,8 @@ func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error
 	if err != nil {
 		return err
 	}
-	if c.GetClusterVersion() >= format.Version3 {
-		if err := c.log.StoreDeletion(marked.FormatKey("")); err != nil {
-			slog.Warn("cannot record the deletion of a bucket on the storage servers", "bucket", marked.Name, "error", err)
-		}
+	if err := c.log.StoreDeletion(marked.FormatKey("")); err != nil {
+		slog.Warn("cannot record the deletion of a bucket on the storage servers", "bucket", marked.Name, "error", err)
 	}
 	return c.storeEmptyEntry()
 }
@@ -238,7 +237,7 @@ func (d database) isPrefixUnused(ctx context.Context, keyPrefix string, conditio
 	if err != nil || !response.Succeeded {
 		return false, err
 	}
-	// A forced replay can revive the bucket. A proxy that has not seen the upgrade yet can create a bucket without an ID, which reuses keyPrefix.
+	// The loss of entries of the log can revive the bucket, and buckets without an ID share keyPrefix.
 	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
 		bucket, err := decodeJSON[catalog.Bucket](entry.Key, entry.Value)
 		if err != nil || bucket.FormatKey("") == keyPrefix {
@@ -265,26 +264,18 @@ func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) (err error) 
 	if edit.proof, err = probeClient(ctx, c.state.Load().catalogRevision); err != nil {
 		return err
 	}
-	clusterVersion, revision := c.GetClusterVersion(), int64(0)
-	change := func() (err error) {
+	var revision int64
+	err = c.writeLogExclusively(ctx, func() (err error) {
 		if err := c.checkLogSpace(ctx); err != nil {
 			edit = edit.restrictToWithdrawal(err)
 		}
-		revision, err = c.changeCatalog(ctx, c.log, clusterVersion, edit)
+		revision, err = c.changeCatalog(ctx, c.log, edit)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if clusterVersion >= format.Version3 {
-		if err := c.writeLogExclusively(ctx, change); err != nil {
-			return err
-		}
-		return c.waitForCatalogRevision(ctx, revision)
-	}
-	err = change()
-	if err != nil && err != catalog.ErrBucketExists {
-		return err
-	}
-	// After the wait, the cluster version is at least that at the time of the change.
-	return cmp.Or(c.waitForCatalogRevision(ctx, revision), c.flushLog(ctx), err)
+	return c.waitForCatalogRevision(ctx, revision)
 }
 
 // checkLogSpace fails while full servers refuse the trimming of the log, whose entries would then exhaust their reserve.

@@ -62,7 +62,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 			}
 			if isDue := schedule.isDue(current.getLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
-			} else if isDue && c.GetClusterVersion() >= format.Version2 {
+			} else if isDue {
 				schedule.recordFlush(c.completeChanges(current))
 			}
 		}
@@ -107,7 +107,7 @@ func (c *Client) waitForFirstLease() {
 }
 
 func (c *Client) flushLog(ctx context.Context) error {
-	return c.writeLogExclusively(ctx, func() error { return c.flushChanges(ctx, c.log, c.GetClusterVersion()) })
+	return c.writeLogExclusively(ctx, func() error { return c.flushChanges(ctx, c.log) })
 }
 
 // completeChanges does what the author of the last change in current has left undone.
@@ -163,7 +163,7 @@ func (c *Client) pollLog() {
 	default:
 		return
 	}
-	if err != nil && err != errUploadPeriod && err != errReplayPending {
+	if err != nil && err != errUploadPeriod && err != errReplayPending && !errors.Is(err, format.ErrUpgradePending) {
 		slog.Warn("cannot complete the restore of the catalog", "error", err)
 	}
 }

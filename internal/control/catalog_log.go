@@ -17,8 +17,8 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 )
 
-// At cluster version 2, a transaction that changes the catalog also adds the change to an outbox in etcd. Any process then
-// copies the outbox, in order, to the log on the storage servers. Later versions use it for checkpoints; see reservation.
+// The outbox in etcd holds entries that have a number and are not in the log yet: checkpoints, and the changes that a cluster
+// had left there at version 2. Any process copies them to the log, in order. Every other change uses a reservation.
 const (
 	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
 	// the last change, so concurrent changes do not conflict on it.
@@ -140,16 +140,13 @@ func incrementLogSequence() clientv3.Op {
 	return clientv3.OpPut(logSequenceKey, "", clientv3.WithIgnoreValue())
 }
 
-// changeCatalog is the only way to change an entry, apart from commitRevocation. It returns a catalog revision that has the change. Below
-// cluster version 3 it leaves the change in the outbox, and log may be nil.
-func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) (int64, error) {
-	usesReservation := clusterVersion >= format.Version3
+// changeCatalog is the only way to change an entry once the log has started, apart from commitRevocation. It returns a catalog
+// revision that has the change.
+func (d database) changeCatalog(ctx context.Context, log *mirror.Log, edit catalogEdit) (int64, error) {
 	// Each repetition follows the progress of another change.
 	for {
-		if usesReservation {
-			if err := d.flushOutbox(ctx, log, clusterVersion); err != nil {
-				return 0, err
-			}
+		if err := d.flushOutbox(ctx, log); err != nil {
+			return 0, err
 		}
 		s, err := d.readState(ctx, clientv3.OpGet(edit.key), clientv3.OpGet(logSequenceKey), clientv3.OpGet(restoredSequenceKey), clientv3.OpGet(reservationKey), getUnloggedRevocations())
 		if err != nil {
@@ -166,14 +163,9 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 		if err != nil {
 			return 0, err
 		}
-		repeatProbe := func() error { return edit.proof.repeatProbe(ctx, s.catalogRevision) }
-		if needsProbe && !usesReservation {
-			if err := repeatProbe(); err != nil {
-				return 0, err
-			}
-		}
-		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0))
-		change := catalog.Change{Contents: catalog.Contents{Buckets: s.catalog.Buckets, AccessKeys: s.catalog.AccessKeys}}
+		conditions := append(isEntryUnchanged(edit.key, s), hasRevision(restoredSequenceKey, 0),
+			hasRevision(catalogRevisionKey, s.catalogRevision), hasKey(logSequenceKey), hasRevision(outboxPrefix, 0).WithPrefix())
+		change := catalog.Change{Contents: catalog.Contents{Buckets: s.catalog.Buckets, AccessKeys: s.catalog.AccessKeys, LogSequence: s.catalog.LogSequence + 1}}
 		if err := edit.apply(change.Contents); err != nil {
 			return 0, err
 		}
@@ -181,35 +173,20 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, clusterVer
 		if err := catalog.CheckClient(ctx); err != nil {
 			return 0, err
 		}
+		for id := range s.unloggedRevocations {
+			change.AccessKeys[id] = nil
+		}
 		var revision int64
-		if usesReservation {
-			change.LogSequence = s.catalog.LogSequence + 1
-			for id := range s.unloggedRevocations {
-				change.AccessKeys[id] = nil
-			}
-			conditions = append(conditions, hasRevision(catalogRevisionKey, s.catalogRevision), hasKey(logSequenceKey), hasRevision(outboxPrefix, 0).WithPrefix())
-			if r := (reservation{Change: change, DeletedPrefix: edit.deletedPrefix}); needsProbe {
-				revision, err = d.commitAfterProbe(ctx, log, conditions, r, repeatProbe)
-			} else {
-				revision, err = d.commitWithReservation(ctx, log, conditions, r)
-			}
+		r := reservation{Change: change, DeletedPrefix: edit.deletedPrefix}
+		if needsProbe {
+			revision, err = d.commitAfterProbe(ctx, log, conditions, r, func() error { return edit.proof.repeatProbe(ctx, s.catalogRevision) })
 		} else {
-			revision, err = d.commitWithOutbox(ctx, append(conditions, hasRevision(reservationKey, 0)), change, edit.deletedPrefix)
+			revision, err = d.commitWithReservation(ctx, log, conditions, r)
 		}
 		if err != nil || revision != 0 {
 			return revision, err
 		}
 	}
-}
-
-// commitWithOutbox returns the revision of change, or 0 if one of conditions is false.
-func (d database) commitWithOutbox(ctx context.Context, conditions []clientv3.Cmp, change catalog.Change, deletedPrefix string) (int64, error) {
-	logging := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)}, []clientv3.Op{incrementLogSequence(), putOutboxEntry(change)}, nil)
-	response, err := d.commit(ctx, conditions, append(putChange(change.Contents, deletedPrefix, format.Version2), logging, touchCatalog())...)
-	if err != nil || !response.Succeeded {
-		return 0, err
-	}
-	return response.Header.Revision, nil
 }
 
 // isEntryUnchanged compares the entry under key with s, which has no other entry.
@@ -230,8 +207,16 @@ func isUnchangedSince(key string, revision int64) clientv3.Cmp {
 
 func hasKey(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), ">", 0) }
 
-// flushOutbox returns once log has every earlier change. It starts the log if clusterVersion has one.
-func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersion format.Version) error {
+// checkLogVersion fails below cluster version 3, at which a cluster only converts its data and raises its version.
+func checkLogVersion(log *mirror.Log) error {
+	return log.GetClusterVersion().Require(format.MinOperational, "the catalog's log")
+}
+
+// flushOutbox returns once log has every earlier change. It starts the log if necessary.
+func (d database) flushOutbox(ctx context.Context, log *mirror.Log) error {
+	if err := checkLogVersion(log); err != nil {
+		return err
+	}
 	for {
 		response, err := d.commit(ctx, nil, clientv3.OpGet(logSequenceKey), clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(),
 			clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend), clientv3.WithLimit(catalogBatchSize)))
@@ -240,9 +225,7 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 		}
 		counters, outbox := response.Responses[0].GetResponseRange().Kvs, response.Responses[1].GetResponseRange()
 		if len(counters) == 0 {
-			if clusterVersion < format.Version2 {
-				return nil
-			} else if err := d.startLog(ctx); err != nil {
+			if err := d.startLog(ctx); err != nil {
 				return err
 			}
 			continue
@@ -251,7 +234,7 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 		if err != nil {
 			return err
 		}
-		if outbox.Count > 0 && clusterVersion >= format.Version3 && log.MayHaveTrimmed(lastSequence-outbox.Count+1) {
+		if outbox.Count > 0 && log.MayHaveTrimmed(lastSequence-outbox.Count+1) {
 			if _, err := d.checkLogEnd(ctx, log); err != nil {
 				return err
 			}
@@ -263,7 +246,7 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log, clusterVersi
 			}
 		}
 		if !outbox.More {
-			if outbox.Count > 0 && clusterVersion >= format.Version3 {
+			if outbox.Count > 0 {
 				d.trimLog(ctx, log, lastSequence)
 			}
 			return nil

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,28 @@ func (c *testCluster) readContents() catalog.Contents {
 	return s.catalog
 }
 
+// insertBucket is CreateBucket without a proxy.
+func (c *testCluster) insertBucket(bucket catalog.Bucket) {
+	_, err := c.changeCatalog(c.t.Context(), c.log, newInsertion(bucket))
+	require.NoError(c.t, err)
+}
+
+// putInOutbox commits a change of buckets as cluster version 2 did, which leaves its entry in the outbox.
+func (c *testCluster) putInOutbox(buckets ...catalog.Bucket) error {
+	change := catalog.Change{Contents: catalog.NewContents()}
+	for _, bucket := range buckets {
+		change.Buckets[bucket.Name] = &bucket
+	}
+	_, err := c.commit(c.t.Context(), nil, append(putEntries(change.Contents, format.Version2), incrementLogSequence(), putOutboxEntry(change), touchCatalog())...)
+	return err
+}
+
+// storeVersion1Record stores a record as cluster version 1 did.
+func (l *testLog) storeVersion1Record(t *testing.T, key, content string) {
+	_, err := l.store.Put(object.PutRequest{Key: key, Body: strings.NewReader(content), Size: int64(len(content)), Finish: func(uint64) (string, error) { return "", nil }})
+	require.NoError(t, err)
+}
+
 // newDisconnectedClient returns a client that panics if it uses etcd.
 func newDisconnectedClient(log *mirror.Log, contents catalog.Contents) *Client {
 	client := &Client{log: log, readClocks: func() clockPair { return clockPair{} }}
@@ -108,9 +131,9 @@ func TestRestoreKeepsTheChangesSinceTheBackup(t *testing.T) {
 func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, 14), t.Context()
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	for _, name := range []string{"a", "b", "c"} {
-		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: name}))
+		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: name}))
 	}
 	c.restoreBackup(c.takeBackup())
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
@@ -119,14 +142,14 @@ func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
 	writers.SetLimit(8)
 	for index := range catalogBatchSize + 20 {
 		writers.Go(func() error {
-			if err := c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint(index)}); err != nil || index < catalogBatchSize+10 {
+			if err := c.putInOutbox(catalog.Bucket{Name: fmt.Sprint(index)}); err != nil || index < catalogBatchSize+10 {
 				return err
 			}
-			return c.flushOutbox(ctx, c.log, format.Latest)
+			return c.flushOutbox(ctx, c.log)
 		})
 	}
 	require.NoError(t, writers.Wait())
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	replayed := catalog.NewContents()
 	require.NoError(t, c.log.UpdateContents(&replayed))
 	require.Equal(t, c.readContents(), replayed)
@@ -147,17 +170,17 @@ func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
 func TestTrimmedLogRestoresAnOlderBackup(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, 14), t.Context()
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	path, disconnected := c.takeBackup(), newDisconnectedClient(c.log, c.readContents())
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	insertBuckets := func(prefix string, bucketCount int) (entryCount int) {
 		var writers errgroup.Group
 		writers.SetLimit(16)
 		for index := range bucketCount {
-			writers.Go(func() error { return c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint(prefix, index)}) })
+			writers.Go(func() error { return c.putInOutbox(catalog.Bucket{Name: fmt.Sprint(prefix, index)}) })
 		}
 		require.NoError(t, writers.Wait())
-		require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+		require.NoError(t, c.flushOutbox(ctx, c.log))
 		for sequence := range c.readContents().LogSequence {
 			if _, err := c.store.Get(object.GetRequest{Key: object.FormatLogKey(sequence + 1), MetadataOnly: true}); err == nil {
 				entryCount++
@@ -234,8 +257,8 @@ func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
 		AccessKeys: map[string]*catalog.AccessKey{"revoked": {}, "valid": {}},
 	}
 	closed := &catalog.Bucket{Name: "closed", ConfigurationVersion: 1}
-	require.NoError(t, l.log.StoreRevocation("revoked"))
-	require.NoError(t, l.log.StoreConfiguration(func() *catalog.Bucket { return closed }))
+	l.storeVersion1Record(t, object.FormatRevocationKey("revoked"), "")
+	l.storeVersion1Record(t, object.FormatConfigurationKey(closed.Name, closed.Created), encodeJSON(closed))
 	require.NoError(t, mirror.StoreFences(l.store, &catalog.Bucket{Name: "deleted", DeletionCount: 2}))
 	require.NoError(t, recoverContents(t.Context(), l.log, &contents))
 	require.Equal(t, catalog.Contents{
@@ -247,7 +270,7 @@ func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
 func TestRevocationAfterAForcedReplayReachesOlderCopies(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, 14), t.Context()
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	backup, proxy := c.takeBackup(), newDisconnectedClient(c.log, c.readContents())
 	c.restoreBackup(backup)
 	c.isUnavailable.Store(true)
@@ -288,4 +311,38 @@ func TestForcedReplayKeepsWhatAProxyKnows(t *testing.T) {
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
 	expected.LogSequence = mirror.GetNextSeriesStart(expected.LogSequence)
 	require.Equal(t, expected, c.readContents())
+}
+
+func TestBucketIsInsertedDirectlyOnlyBeforeTheLogStarts(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: "first"}))
+	require.ErrorIs(t, c.InsertBucket(ctx, catalog.Bucket{Name: "first"}), catalog.ErrBucketExists)
+	c.requireLogMatchesCatalog()
+	require.ErrorContains(t, c.InsertBucket(ctx, catalog.Bucket{Name: "second"}), "log has started")
+	require.Len(t, c.readContents().Buckets, 1)
+}
+
+// versionedStore is a store in a cluster at clusterVersion.
+type versionedStore struct {
+	object.Store
+	clusterVersion format.Version
+}
+
+func (s versionedStore) GetClusterVersion() format.Version { return s.clusterVersion }
+
+func (l *testLog) openAtVersion(clusterVersion format.Version) *mirror.Log {
+	return mirror.NewLog(versionedStore{l.store, clusterVersion}, testCredentials)
+}
+
+func TestCatalogNeitherChangesNorReplaysBelowVersion3(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, 14), t.Context()
+	log, expected := c.openAtVersion(format.Version2), c.readContents()
+	require.ErrorIs(t, c.CreateAccessKey(ctx, log, GenerateAccessKey("refused")), format.ErrUpgradePending)
+	require.ErrorIs(t, c.RevokeAccessKey(ctx, log, c.accessKey.ID), format.ErrUpgradePending)
+	c.restoreBackup(c.takeBackup())
+	require.ErrorIs(t, c.ReplayCatalogLog(ctx, log, false), format.ErrUpgradePending)
+	require.Equal(t, expected, c.readContents())
+	require.Zero(t, c.callCount.Load())
 }

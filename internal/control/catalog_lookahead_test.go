@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
@@ -90,7 +89,7 @@ func TestLaterChangeReplacesAQueuedSecondEntry(t *testing.T) {
 	result, releaseQueue := c.queueEmptyEntry()
 	defer releaseQueue()
 	waitUntil(t, "the result of storeEmptyEntry", func() bool {
-		_, err := c.changeCatalog(t.Context(), c.log, format.Version3, emptyEdit)
+		_, err := c.changeCatalog(t.Context(), c.log, emptyEdit)
 		return err == nil && len(result) > 0
 	})
 	require.NoError(t, <-result)
@@ -100,8 +99,7 @@ func TestChangeInTheOutboxReplacesNoSecondEntry(t *testing.T) {
 	c := startLoggingCluster(t)
 	result, releaseQueue := c.queueEmptyEntry()
 	for range 5 {
-		_, err := c.changeCatalog(t.Context(), nil, format.Version2, emptyEdit)
-		require.NoError(t, err)
+		require.NoError(t, c.putInOutbox())
 	}
 	releaseQueue()
 	require.NoError(t, <-result)

@@ -70,7 +70,7 @@ func (c *Client) runProbes() {
 }
 
 // startProbe joins a running probe of the same probeInterval. Slower probes overlap, so that logCheckEnd does not pass
-// between them. Those of cluster version 1 do not, because each reads the records of all buckets and keys.
+// between them. Those of a copy from before the log do not, because each reads the records of all buckets and keys.
 func (c *Client) startProbe() <-chan singleflight.Result {
 	var intervalStart time.Duration
 	if c.state.Load().catalog.LogSequence > 0 {
@@ -96,7 +96,7 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 }
 
 // lookAhead advances lookaheadEnd if the log has at most one entry that the copy lacks. That entry may be unfinished, unreadable or slow to
-// read. It is no update, deletion or revocation that has returned, because of storeSecondEntry.
+// read. It is no update, deletion or revocation that has returned, because each of those stores a second entry.
 func (c *Client) lookAhead() {
 	started, current := c.readClocks(), c.state.Load()
 	sequence, seriesError := current.catalog.LogSequence, make(chan error, 1)

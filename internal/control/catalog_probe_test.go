@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
@@ -61,7 +60,7 @@ func TestProbeDoesNotEndAtALostEntry(t *testing.T) {
 	require.ErrorIs(t, err, errCatalogUnconfirmed)
 
 	current := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"valid": {Secret: "secret"}}, LogSequence: 3}
-	require.NoError(t, l.log.FillGaps(t.Context(), current, client.GetClusterVersion()))
+	require.NoError(t, l.log.FillGaps(t.Context(), current))
 	requireRevocation(t, client)
 }
 
@@ -112,7 +111,7 @@ func TestProbeAppliesVersion1RevocationsInOneRoundTrip(t *testing.T) {
 		client := newProbingClient(t, l)
 		contents := &client.state.Load().catalog
 		contents.LogSequence, contents.Buckets["tiles"] = 0, &catalog.Bucket{Name: "tiles"}
-		require.NoError(t, l.log.StoreRevocation("revoked"))
+		l.storeVersion1Record(t, object.FormatRevocationKey("revoked"), "")
 		l.lostKey.Store(object.FormatRevocationKey("revoked"))
 		require.ErrorIs(t, client.probeLog(), object.ErrUnavailable)
 		require.Equal(t, 1, l.measureProbe(t, client))
@@ -152,13 +151,11 @@ func TestListBucketsWithoutALogOmitsNoNewBucket(t *testing.T) {
 	c := startTestCluster(t, 1, protocol.SlotCount)
 	client := newProbingClient(t, c.testLog)
 	client.state.Load().catalog.LogSequence = 0
-	_, err := c.changeCatalog(t.Context(), c.log, format.Version1, newInsertion(catalog.Bucket{Name: "new"}))
-	require.NoError(t, err)
-	require.NoError(t, c.flushChanges(t.Context(), c.log, format.Version1))
-	_, err = client.ListBuckets(t.Context())
+	require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "new"}))
+	_, err := client.ListBuckets(t.Context())
 	require.ErrorIs(t, err, errNoLease)
 
-	require.NoError(t, c.flushChanges(t.Context(), c.log, format.Version2))
+	require.NoError(t, c.flushChanges(t.Context(), c.log))
 	buckets, err := client.ListBuckets(t.Context())
 	require.NoError(t, err)
 	require.Len(t, buckets, 1)

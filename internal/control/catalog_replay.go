@@ -52,6 +52,9 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 		if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
 			return err
 		}
+		if err := checkLogVersion(log); err != nil {
+			return err
+		}
 		restored, err := d.readCatalog(ctx)
 		if err != nil || !restored.isReplayPending {
 			return err

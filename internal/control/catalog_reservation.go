@@ -14,7 +14,7 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 )
 
-// From cluster version 3 on, a change is in the log before it takes effect, so a restore finds every change that a
+// A change is in the log before it takes effect, so a restore finds every change that a
 // process has seen. Its author reserves the next entry in etcd, stores the entry, and then applies it to etcd.
 const (
 	// reservationKey holds a reservation. No other change commits while it exists.
@@ -163,9 +163,6 @@ func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r reser
 // takeOverReservation cancels and completes r, unless r has ended or changed its holder. The client of r, or its
 // permission, may have gone since.
 func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r reservation) error {
-	if log == nil {
-		return errors.New("an earlier change of the catalog is unfinished")
-	}
 	r.IsCanceled, r.IsReleased = true, false
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
 	if err != nil || !response.Succeeded {

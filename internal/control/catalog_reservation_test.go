@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
@@ -33,7 +32,7 @@ func (s interceptingStore) Put(request object.PutRequest) (info object.Info, err
 
 func (c *testCluster) insertWithInterceptor(name string, intercept func(put func() error) error) error {
 	log := mirror.NewLog(interceptingStore{c.store, intercept}, testCredentials)
-	_, err := c.changeCatalog(c.t.Context(), log, format.Latest, newInsertion(catalog.Bucket{Name: name}))
+	_, err := c.changeCatalog(c.t.Context(), log, newInsertion(catalog.Bucket{Name: name}))
 	return err
 }
 

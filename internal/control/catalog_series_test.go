@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/testutil/knownissue"
@@ -82,7 +81,7 @@ func TestProbeReplacesACachedSeriesStartByTheCheckpoint(t *testing.T) {
 			delete(stored.AccessKeys, "revoked")
 			stored.AccessKeys["unlogged"] = &catalog.AccessKey{Secret: "secret"}
 			if name == "snapshot" {
-				require.NoError(t, l.log.FillGaps(t.Context(), stored, format.Version3))
+				require.NoError(t, l.log.FillGaps(t.Context(), stored))
 			} else {
 				require.NoError(t, l.log.StoreChange(start, stored.BuildCheckpoint()))
 			}

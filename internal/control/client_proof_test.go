@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/testutil/knownissue"
@@ -53,13 +52,13 @@ func TestBucketChangeWhoseFINIsLostUndoesNoLaterOne(t *testing.T) {
 
 // withContention returns the context of a request on a new connection, whose response has bytes for three more probes.
 // Another change of bucket commits during each probe, unless a reservation blocks it.
-func (c *testCluster) withContention(bucket catalog.Bucket, clusterVersion format.Version) context.Context {
+func (c *testCluster) withContention(bucket catalog.Bucket) context.Context {
 	ctx, probeCount := c.t.Context(), 0
 	return catalog.WithProbe(ctx, func(time.Duration) bool {
 		position, err := c.readLogPosition(ctx)
 		require.NoError(c.t, err)
 		if position.reservation == nil {
-			_, err = c.changeCatalog(ctx, c.log, clusterVersion, newEmptyEdit(bucket))
+			_, err = c.changeCatalog(ctx, c.log, newEmptyEdit(bucket))
 			require.NoError(c.t, err)
 		}
 		probeCount++
@@ -75,7 +74,7 @@ func TestContendedBucketIsMarkedAndDeletedWithThreeProbes(t *testing.T) {
 	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "A"}
 	proxy := c.connect(t.TempDir(), true)
 	require.NoError(t, proxy.CreateBucket(t.Context(), bucket))
-	ctx := c.withContention(bucket, format.Latest)
+	ctx := c.withContention(bucket)
 	bucket.DeletionToken = "token"
 	require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(current *catalog.Bucket) { current.DeletionToken = bucket.DeletionToken }))
 	require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
@@ -83,19 +82,10 @@ func TestContendedBucketIsMarkedAndDeletedWithThreeProbes(t *testing.T) {
 	c.requireNoReplay()
 }
 
-func TestKnownIssueContendedBucketChangeExhaustsProbesAtVersion2(t *testing.T) {
-	c, bucket := startLoggingCluster(t), catalog.Bucket{Name: "tiles", ID: "A"}
-	require.NoError(t, c.InsertBucket(t.Context(), bucket))
-	ctx, edit := c.withContention(bucket, format.Version2), newEmptyEdit(bucket)
-	edit.proof = &clientProof{probe: catalog.GetProbe(ctx)}
-	_, err := c.changeCatalog(ctx, c.log, format.Version2, edit)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, object.ErrAbandoned) })
-}
-
 // setPolicyWithOutdatedProof creates the bucket "tiles", and checks that the change of its policy leaves no reservation.
 func (c *testCluster) setPolicyWithOutdatedProof(ctx context.Context, probe catalog.Probe) error {
-	require.NoError(c.t, c.InsertBucket(ctx, catalog.Bucket{Name: "tiles", ID: "A"}))
-	_, changeError := c.changeCatalog(catalog.WithProbe(ctx, probe), c.log, format.Latest, catalogEdit{key: bucketPrefix + "tiles", proof: &clientProof{probe: probe},
+	c.insertBucket(catalog.Bucket{Name: "tiles", ID: "A"})
+	_, changeError := c.changeCatalog(catalog.WithProbe(ctx, probe), c.log, catalogEdit{key: bucketPrefix + "tiles", proof: &clientProof{probe: probe},
 		apply: func(contents catalog.Contents) error {
 			contents.Buckets["tiles"].Policy = "open"
 			return nil
@@ -130,7 +120,7 @@ func TestTakeoverDuringARepeatedProbeOutdatesIt(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, position.reservation)
 		require.NoError(t, c.takeOverReservation(ctx, c.log, *position.reservation))
-		_, err = c.changeCatalog(ctx, c.log, format.Latest, newEmptyEdit(catalog.Bucket{Name: "tiles"}))
+		_, err = c.changeCatalog(ctx, c.log, newEmptyEdit(catalog.Bucket{Name: "tiles"}))
 		require.NoError(t, err)
 	}))
 	require.ErrorIs(t, c.setPolicyWithOutdatedProof(ctx, probe), object.ErrAbandoned)

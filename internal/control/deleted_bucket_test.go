@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
 	"ecstore/internal/testutil/knownissue"
 )
 
@@ -30,7 +30,7 @@ func TestOnlyDeleteBucketMakesAPrefixDeleted(t *testing.T) {
 	requireDeleted(withID, false)
 	require.NoError(t, proxy.DeleteBucket(ctx, &withID))
 	for range 2 {
-		require.NoError(t, c.InsertBucket(ctx, withoutID))
+		c.insertBucket(withoutID)
 		requireDeleted(withID, true)
 		requireDeleted(withoutID, false)
 		require.NoError(t, proxy.DeleteBucket(ctx, &withoutID))
@@ -72,22 +72,21 @@ func TestDeletedPrefixOutlastsARestore(t *testing.T) {
 	}
 	requireDeleted(bucket.FormatKey(""), true)
 	requireDeleted("tiles:MISSING/", false)
-	// A forced replay can revive the bucket.
-	require.NoError(t, c.InsertBucket(ctx, bucket))
+	// The loss of entries of the log can revive the bucket.
+	c.insertBucket(bucket)
 	requireDeleted(bucket.FormatKey(""), false)
 }
 
-func TestKnownIssueDeletionAtVersion1LeavesNoRecord(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
-	bucket := catalog.Bucket{Name: "tiles"}
-	require.NoError(t, c.InsertBucket(ctx, bucket))
-	oldProxy := c.connect(t.TempDir(), true)
-	oldProxy.updateState(func(s *state) bool {
-		s.clusterMap = s.clusterMap.Clone()
-		s.clusterMap.ClusterVersion = format.Version1
-		return true
-	})
-	require.NoError(t, oldProxy.DeleteBucket(ctx, &bucket))
+func TestKnownIssueRestoreForgetsADeletionThatTheServersHaveNotRecorded(t *testing.T) {
+	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "FIRST"}
+	c.insertBucket(bucket)
+	proxy := c.connect(t.TempDir(), true)
+	c.lostKey.Store(object.FormatDeletionKey(bucket.FormatKey("")))
+	require.NoError(t, proxy.DeleteBucket(ctx, &bucket))
+	require.NoError(t, proxy.Close())
+	c.lostKey.Store("")
+	c.restoreBackup(c.takeBackup())
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
 	isDeleted, err := c.connect(t.TempDir(), true).IsPrefixDeleted(ctx, bucket.FormatKey(""))
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDeleted) })

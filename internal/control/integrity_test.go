@@ -84,7 +84,7 @@ func TestMemberWithADamagedDatabaseDoesNotStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startLoggingCluster(t)
-			require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "tiles"}))
+			require.NoError(t, c.putInOutbox(catalog.Bucket{Name: "tiles"}))
 			entry := c.readEntry(test.key)
 			c.members[0].stop()
 			c.damageEntry(entry, test.damage)
@@ -188,7 +188,7 @@ func TestKnownIssueDamageToTheLastWriteBeforeACrashIsAccepted(t *testing.T) {
 	c := startLoggingCluster(t)
 	var entry mvccpb.KeyValue
 	c.crashAfterChange(func() {
-		require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "tiles"}))
+		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: "tiles"}))
 		entry = c.readEntry(logSequenceKey)
 	})
 	c.damageEntry(entry, flipLastDigit)

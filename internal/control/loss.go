@@ -90,7 +90,7 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 	if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
 		return loss, errAwaited
 	}
-	if err := cluster.Map.ClusterVersion.Require(format.Version2, "accepting a loss"); err != nil {
+	if err := cluster.Map.ClusterVersion.Require(format.MinOperational, "accepting a loss"); err != nil {
 		return loss, err
 	}
 	return loss, prober.checkMarkers(ctx, cluster, loss)
@@ -169,10 +169,6 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 // ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
 // It leaves those that store can read, which it could not try while their partitions had no quorum.
 func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
-	m, err := o.readMap(ctx)
-	if err != nil || m.ClusterVersion < format.Version2 {
-		return err
-	}
 	current, err := o.readCatalog(ctx)
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
 		var isReadable bool
@@ -183,10 +179,10 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 	// A replay finds the gaps itself.
 	if err != nil || current.isReplayPending {
 		return err
-	} else if err := o.flushOutbox(ctx, log, format.Version2); err != nil {
+	} else if err := o.flushOutbox(ctx, log); err != nil {
 		return err
 	}
-	return log.FillGaps(ctx, current.catalog, m.ClusterVersion)
+	return log.FillGaps(ctx, current.catalog)
 }
 
 // replaceLostRecord returns the catalog, which is newer than current if key is the entry of its reservation.

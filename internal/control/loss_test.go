@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -69,15 +68,8 @@ func TestRestoreDoesNotEndAtALostEntry(t *testing.T) {
 }
 
 func TestAcceptedLossLeavesNoGapInTheLog(t *testing.T) {
-	for name, fillGaps := range map[string]func(*testCluster) error{
-		"version 2": func(c *testCluster) error { return c.log.FillGaps(c.t.Context(), c.readContents(), format.Version2) },
-		"latest":    func(c *testCluster) error { return c.ReplaceHiddenRecords(c.t.Context(), c.store, c.log, new(Loss)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startLoggingCluster(t)
-			c.loseEntryBeforeRevocation()
-			require.NoError(t, fillGaps(c))
-			c.requireLogMatchesCatalog()
-		})
-	}
+	c := startLoggingCluster(t)
+	c.loseEntryBeforeRevocation()
+	require.NoError(t, c.ReplaceHiddenRecords(t.Context(), c.store, c.log, new(Loss)))
+	c.requireLogMatchesCatalog()
 }

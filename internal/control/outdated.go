@@ -17,6 +17,9 @@ import (
 // checkLogEnd returns nil if the catalog has every change in log. Otherwise it reopens the replay, and returns
 // errReplayPending with the number of a missing change.
 func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequence int64, _ error) {
+	if err := checkLogVersion(log); err != nil {
+		return 0, err
+	}
 	position, err := d.readLogPosition(ctx)
 	if err != nil {
 		return 0, err

@@ -27,7 +27,7 @@ import (
 func startLoggingCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount)
-	require.NoError(t, c.flushOutbox(t.Context(), c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(t.Context(), c.log))
 	return c
 }
 
@@ -54,7 +54,7 @@ func (c *testCluster) cacheUnloggedBuckets(names ...string) (directory string) {
 	c.isUnavailable.Store(true)
 	defer c.isUnavailable.Store(false)
 	for _, name := range names {
-		require.NoError(c.t, c.InsertBucket(c.t.Context(), catalog.Bucket{Name: name}))
+		require.NoError(c.t, c.putInOutbox(catalog.Bucket{Name: name}))
 	}
 	require.NoError(c.t, c.connect(directory, true).Close())
 	return directory
@@ -67,7 +67,7 @@ func (c *testCluster) waitForContents(proxy *Client, expected catalog.Contents) 
 }
 
 func (c *testCluster) requireLogMatchesCatalog() {
-	require.NoError(c.t, c.flushOutbox(c.t.Context(), c.log, format.Latest))
+	require.NoError(c.t, c.flushOutbox(c.t.Context(), c.log))
 	replayed := catalog.NewContents()
 	require.NoError(c.t, c.log.UpdateContents(&replayed))
 	require.Equal(c.t, c.readContents(), replayed)
@@ -121,7 +121,7 @@ func TestRolledBackControlPlaneIsUpdatedByAProxy(t *testing.T) {
 
 func TestRolledBackControlPlaneExpiresNothing(t *testing.T) {
 	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", Lifecycle: "rules"}
-	require.NoError(t, c.InsertBucket(ctx, bucket))
+	c.insertBucket(bucket)
 	rollBack, proxy := c.copyMemberDirectory(), c.connect(t.TempDir(), true)
 	source := RuleSource{c.connect(t.TempDir(), false), c.log}
 	_, err := source.ReadCurrentBucket(ctx, bucket.Name)
@@ -135,7 +135,7 @@ func TestRolledBackControlPlaneExpiresNothing(t *testing.T) {
 
 func TestRestoredRulesApplyOnlyAfterTheResume(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
-	require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: "tiles", Lifecycle: "rules"}))
+	c.insertBucket(catalog.Bucket{Name: "tiles", Lifecycle: "rules"})
 	c.restoreBackup(c.takeBackup())
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
 	source := RuleSource{c.connect(t.TempDir(), false), c.log}
@@ -152,10 +152,10 @@ func TestSecondControlPlaneOverwritesNoEntry(t *testing.T) {
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	rollBack()
 	for _, name := range []string{"a", "b"} {
-		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: name}))
+		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: name}))
 	}
 	divergedSequence := c.readContents().LogSequence
-	require.ErrorIs(t, c.flushOutbox(ctx, c.log, format.Latest), errReplayPending)
+	require.ErrorIs(t, c.flushOutbox(ctx, c.log), errReplayPending)
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
 	require.Empty(t, c.readContents().AccessKeys)
 	require.Greater(t, c.readContents().LogSequence, divergedSequence)
@@ -335,23 +335,23 @@ func TestRevocationWaitsForTheProxies(t *testing.T) {
 	require.Zero(t, response.Count, "the report is deleted when the wait has outlasted the lease")
 }
 
-func TestProxyThatKnowsOfTheLogRefusesAtVersion1(t *testing.T) {
+func TestProxyRefusesLookupsBelowVersion3(t *testing.T) {
 	proxy := newDisconnectedClient(nil, catalog.Contents{Buckets: map[string]*catalog.Bucket{"tiles": {}}, LogSequence: 1})
-	proxy.GetMap().ClusterVersion = format.Version1
+	proxy.GetMap().ClusterVersion = format.Version2
 	_, err := proxy.GetBucket(t.Context(), "tiles")
-	require.ErrorIs(t, err, errCatalogBehind)
+	require.ErrorIs(t, err, format.ErrUpgradePending)
 }
 
 func TestRolledBackControlPlaneReusesNoTrimmedEntry(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
 	rollBack := c.copyMemberDirectory()
 	for index := range mirror.RetainedEntryCount + 10 {
-		require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
+		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
 	}
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	rollBack()
-	require.NoError(t, c.InsertBucket(ctx, catalog.Bucket{Name: "other"}))
-	require.ErrorIs(t, c.flushOutbox(ctx, c.log, format.Latest), errReplayPending)
+	require.NoError(t, c.putInOutbox(catalog.Bucket{Name: "other"}))
+	require.ErrorIs(t, c.flushOutbox(ctx, c.log), errReplayPending)
 }
 
 func TestUndecidedWriteOfAnEntryIsRepeated(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 	"ecstore/internal/rpc"
@@ -59,7 +58,7 @@ func TestBackupOfARehearsalAdoptsTheCheckpointWithItsSequence(t *testing.T) {
 	require.NoError(t, c.log.StoreChange(expected.LogSequence, expected.BuildCheckpoint()))
 	c.restoreBackup(backup)
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	require.Equal(t, expected, c.readContents())
 }
 

@@ -9,9 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
-	"ecstore/internal/control/catalog/mirror"
 )
 
 const (
@@ -119,10 +117,14 @@ func (d database) WaitForReplicas(ctx context.Context) error {
 // WaitForAllProxies implements catalog.Catalog.
 func (c *Client) WaitForAllProxies(ctx context.Context) error { return c.waitForProbes(ctx) }
 
-// storeEmptyEntry is storeSecondEntry for a change of a bucket. That has taken effect, so its client is not checked again.
+// storeEmptyEntry must follow every change of an existing bucket, because Client.lookAhead ignores the last entry of the log. A creation
+// needs none: a proxy without a lease reports no entry as missing. The change has taken effect, so its client is not checked again.
 // Any later entry can be the second one, so it leaves the queue of writeLogExclusively once another change has stored one.
 func (c *Client) storeEmptyEntry() error {
-	storeEntry := func() error { return c.storeSecondEntry(c.lifetime, c.log, c.GetClusterVersion(), emptyEdit) }
+	storeEntry := func() error {
+		_, err := c.changeCatalog(c.lifetime, c.log, emptyEdit)
+		return err
+	}
 	if initial, err := c.readLogPosition(c.lifetime); err == nil && initial.sequence > 0 {
 		ctx, cancel := context.WithCancel(c.lifetime)
 		defer cancel()
@@ -147,17 +149,6 @@ func (c *Client) cancelAfterSequence(ctx context.Context, cancel func(), sequenc
 		case <-ctx.Done():
 		}
 	}
-}
-
-// storeSecondEntry must follow every change of an existing bucket or access key, because Client.lookAhead ignores the last entry
-// of log. A creation needs none: a proxy without a lease reports no entry as missing. edit must change nothing.
-func (d database) storeSecondEntry(ctx context.Context, log *mirror.Log, clusterVersion format.Version, edit catalogEdit) error {
-	if required, err := d.readRequiredVersion(ctx); err != nil || required < format.Version3 {
-		return err
-	} else if _, err := d.changeCatalog(ctx, log, clusterVersion, edit); err != nil {
-		return err
-	}
-	return d.flushOutbox(ctx, log, clusterVersion)
 }
 
 // waitForProbes extends WaitForReplicas to the proxies without a lease. It always waits for maxCatalogAge, because a proxy

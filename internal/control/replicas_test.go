@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 )
 
@@ -63,7 +62,7 @@ func TestLeaseRequiresTheControlPlane(t *testing.T) {
 func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, 14)
-	require.NoError(t, c.flushOutbox(t.Context(), c.log, format.Latest)) // The start of the log changes the revision.
+	require.NoError(t, c.flushOutbox(t.Context(), c.log)) // The start of the log changes the revision.
 	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
 	replica := c.connect(t.TempDir(), false)
 	for _, reportedRevision := range []int64{revision - 1, revision} {
@@ -76,7 +75,7 @@ func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 func TestLeaseEndsByEitherClock(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, 14)
-	require.NoError(t, c.flushOutbox(t.Context(), c.log, format.Latest)) // The start of the log changes the revision.
+	require.NoError(t, c.flushOutbox(t.Context(), c.log)) // The start of the log changes the revision.
 	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
 	replica := c.connect(t.TempDir(), false)
 	require.WithinDuration(t, time.Now(), time.Unix(0, int64(replica.readClocks().wall)), time.Hour)

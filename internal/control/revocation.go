@@ -8,7 +8,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
 )
@@ -16,7 +15,7 @@ import (
 // A revocation takes effect before the log has it, so that neither a refusal of the log nor the changes that the
 // key's holder makes can delay it. It commutes with every other change, because no ID is used twice.
 
-// revocationPrefix holds, from cluster version 3 on, the ID of each revoked key until the next entry of the log includes it.
+// revocationPrefix holds the ID of each revoked key until the next entry of the log includes it.
 const revocationPrefix = catalogPrefix + "revocations/"
 
 func getUnloggedRevocations() clientv3.Op {
@@ -88,14 +87,14 @@ func newRepeatedRevocation(id string) catalogEdit {
 }
 
 // flushChanges returns once log has the outbox and every earlier revocation.
-func (d database) flushChanges(ctx context.Context, log *mirror.Log, clusterVersion format.Version) error {
-	if err := d.flushOutbox(ctx, log, clusterVersion); err != nil {
+func (d database) flushChanges(ctx context.Context, log *mirror.Log) error {
+	if err := d.flushOutbox(ctx, log); err != nil {
 		return err
 	}
 	for {
 		if s, err := d.readState(ctx, getUnloggedRevocations()); err != nil || len(s.unloggedRevocations) == 0 {
 			return err
-		} else if _, err := d.changeCatalog(ctx, log, format.Version3, emptyEdit); err != nil {
+		} else if _, err := d.changeCatalog(ctx, log, emptyEdit); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -53,12 +52,12 @@ func TestRevocationDuringTheFlushOfACheckpointIsNoConflict(t *testing.T) {
 	require.NoError(t, c.startLog(ctx))
 	require.NoError(t, c.log.StoreChange(1, c.readContents().BuildCheckpoint()))
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	require.NoError(t, c.flushOutbox(ctx, c.log, format.Latest))
+	require.NoError(t, c.flushOutbox(ctx, c.log))
 	c.requireNoReplay()
 }
 
 func (c *testCluster) requireLoggedRevocation() {
-	require.NoError(c.t, c.flushChanges(c.t.Context(), c.log, format.Latest))
+	require.NoError(c.t, c.flushChanges(c.t.Context(), c.log))
 	logged := catalog.NewContents()
 	require.NoError(c.t, c.log.UpdateContents(&logged))
 	require.NotContains(c.t, logged.AccessKeys, c.accessKey.ID)

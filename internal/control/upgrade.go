@@ -235,7 +235,7 @@ func (u *upgrader) storeLogSnapshot(ctx context.Context) error {
 	if err := u.ReplayCatalogLog(ctx, log, false); err != nil {
 		return err
 	}
-	if err := u.flushChanges(ctx, log, m.ClusterVersion); err != nil {
+	if err := u.flushChanges(ctx, log); err != nil {
 		return err
 	}
 	if _, err := u.checkLogEnd(ctx, log); err != nil {

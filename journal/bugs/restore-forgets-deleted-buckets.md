@@ -11,4 +11,4 @@ so a bucket that a forced resume revives is safe. That costs one empty object pe
 a live bucket which a restore at version 1, or a forced resume, has lost: objects, no bucket, and possibly the fence of a canceled deletion. Collecting one would delete the acknowledged objects of the other.
 A record before the deletion has the same fault as the fence.
 
-**Tests.** `TestDeletedPrefixOutlastsARestore`, and the expected failure `TestKnownIssueDeletionAtVersion1LeavesNoRecord`.
+**Tests.** `TestDeletedPrefixOutlastsARestore`, and the expected failure `TestKnownIssueRestoreForgetsADeletionThatTheServersHaveNotRecorded`.

@@ -5,7 +5,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +32,7 @@ type Bucket struct {
 	PublicRead bool   `json:"public_read,omitempty"`
 	// Tags has the form of x-amz-tagging.
 	Tags string `json:"tags,omitempty"`
-	// Lifecycle is the result of lifecycle.Configuration.Encode, or empty. It needs cluster version 2.
+	// Lifecycle is the result of lifecycle.Configuration.Encode, or empty.
 	Lifecycle string `json:"lifecycle,omitempty"`
 	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags and Lifecycle.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
@@ -82,14 +81,6 @@ type AccessKey struct {
 	Buckets []string `json:"buckets,omitempty"`
 	// Expires, if not zero, is the time from which the key is refused.
 	Expires time.Time `json:"expires,omitzero"`
-}
-
-// GetFormatVersion returns the lowest cluster version at which every proxy enforces the key's restrictions.
-func (k *AccessKey) GetFormatVersion() format.Version {
-	if !k.Expires.IsZero() || slices.ContainsFunc(k.Buckets, func(scope string) bool { return strings.Contains(scope, "/") }) {
-		return format.Version2
-	}
-	return format.Version1
 }
 
 // IsExpired reports whether now has reached Expires.

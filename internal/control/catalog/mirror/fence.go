@@ -26,7 +26,7 @@ func IsFenced(store object.Store, bucket *catalog.Bucket) (bool, error) {
 	return exists, err
 }
 
-// StoreDeletion records, from cluster version 3 on, that the log has the deletion of the bucket with keyPrefix.
+// StoreDeletion records that the log has the deletion of the bucket with keyPrefix.
 func (l *Log) StoreDeletion(keyPrefix string) error {
 	return storeRecord(l.store, object.FormatDeletionKey(keyPrefix), nil)
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
@@ -51,6 +52,9 @@ func NewLog(store object.Store, credentials *security.Credentials) *Log {
 	secretCipher, _ := cipher.NewGCMWithRandomNonce(block)
 	return &Log{store: store, secretCipher: secretCipher}
 }
+
+// GetClusterVersion returns the cluster version that the store of l knows.
+func (l *Log) GetClusterVersion() format.Version { return l.store.GetClusterVersion() }
 
 // ConflictError means that the log has another change with the same number.
 type ConflictError struct {

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
@@ -38,26 +37,16 @@ func (l *Log) ReplaceLostRecord(key string, current catalog.Contents) error {
 
 // FillGaps lets readers pass the entries up to that of current which no server knows any more. They would otherwise take
 // such an entry for the end of the log.
-func (l *Log) FillGaps(ctx context.Context, current catalog.Contents, clusterVersion format.Version) error {
-	if clusterVersion >= format.Version3 {
-		snapshotSequence, err := l.readSnapshotSequence()
-		if err != nil || snapshotSequence >= current.LogSequence {
-			return err
-		}
-		err = l.advanceSnapshot(snapshotSequence, current.LogSequence, func() (catalog.Contents, error) { return current, nil })
-		if errors.Is(err, object.ErrNoSpace) && l.hasAllEntries(ctx, snapshotSequence, current.LogSequence) {
-			return nil
-		}
+func (l *Log) FillGaps(ctx context.Context, current catalog.Contents) error {
+	snapshotSequence, err := l.readSnapshotSequence()
+	if err != nil || snapshotSequence >= current.LogSequence {
 		return err
 	}
-	for sequence := current.LogSequence; ; {
-		var err error
-		if sequence, err = l.findLastEntry(ctx, sequence, false); err != nil || sequence%seriesLength == 0 {
-			return err
-		} else if err := l.StoreChange(sequence, current.BuildCheckpoint()); err != nil {
-			return err
-		}
+	err = l.advanceSnapshot(snapshotSequence, current.LogSequence, func() (catalog.Contents, error) { return current, nil })
+	if errors.Is(err, object.ErrNoSpace) && l.hasAllEntries(ctx, snapshotSequence, current.LogSequence) {
+		return nil
 	}
+	return err
 }
 
 // hasAllEntries reports whether the entries are known to lead a reader from snapshotSequence to lastSequence.

@@ -11,27 +11,8 @@ import (
 	"ecstore/internal/object"
 )
 
-// Cluster version 1 has no log. It has one record per revocation, and one per bucket for its configuration.
-
-// StoreRevocation records at cluster version 1 that the access key id is revoked.
-func (l *Log) StoreRevocation(id string) error {
-	return storeRecord(l.store, object.FormatRevocationKey(id), nil)
-}
-
-// StoreConfiguration records at cluster version 1 the configuration of the bucket, if any, that getBucket
-// returns. It repeats that after a concurrent change, because it may have overwritten the newer record.
-func (l *Log) StoreConfiguration(getBucket func() *catalog.Bucket) error {
-	for stored, bucket := (*catalog.Bucket)(nil), getBucket(); bucket != nil && bucket != stored; stored, bucket = bucket, getBucket() {
-		content, err := json.Marshal(bucket)
-		if err == nil {
-			err = storeRecord(l.store, object.FormatConfigurationKey(bucket.Name, bucket.Created), content)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// Cluster version 1 had no log. It stored one record per revocation, and one per bucket for its configuration. A copy of
+// the catalog from that version needs them until the log has started.
 
 // maxRecordReads bounds the concurrent reads of ApplyVersion1Records.
 const maxRecordReads = 1024
