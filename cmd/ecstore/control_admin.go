@@ -15,7 +15,6 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
-	"ecstore/internal/rpc"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -32,33 +31,49 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	command := newOperatorCommand("restore FILE", "Load a backup, or a proxy's control-cache.json, into an empty control plane", cobra.ExactArgs(1),
+	var isRehearsal bool
+	var nodesFile string
+	command := newMembershipCommand("restore FILE", "Load a backup, or a proxy's control-cache.json, into an empty control plane", cobra.ExactArgs(1),
 		func(ctx context.Context, s *operatorSession, arguments []string) error {
-			if err := s.checkBackup(arguments[0]); err != nil {
-				return err
+			if isRehearsal {
+				return restoreRehearsal(ctx, s, arguments[0])
 			}
-			if err := s.Restore(ctx, arguments[0]); err != nil {
-				return err
-			}
-			s.recordAction(ctx)
-			if err := replayCatalogLog(ctx, s, false); err != nil {
-				fmt.Fprintln(s.errorOutput, "The buckets and keys will be brought up to date once the storage servers answer:", err)
-			}
-			return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
+			return restoreCluster(ctx, s, arguments[0], nodesFile)
 		})
+	command.Flags().BoolVar(&isRehearsal, "rehearsal", false, "load the file as another cluster, which needs no storage server and cannot affect the real one")
+	command.Flags().StringVar(&nodesFile, "nodes-file", "", "JSON array of nodes, as for init, with the addresses of servers that have moved")
+	command.MarkFlagsMutuallyExclusive("rehearsal", "nodes-file")
+	command.MarkFlagsMutuallyExclusive("rehearsal", "majority-lost")
 	command.ValidArgsFunction = nil
 	return command
 }
 
-// checkBackup calls control.CheckBackup with the log on the storage servers of the file's map.
-func (s *operatorSession) checkBackup(path string) error {
-	closeClient := func() {}
-	defer func() { closeClient() }()
-	return control.CheckBackup(path, func(m *placement.Map) *mirror.Log {
-		client := rpc.NewClient(rpc.ClientConfig{ClusterID: m.ClusterID, Name: "operator", Credentials: s.credentials})
-		closeClient = func() { client.Close() }
-		return openCatalogLog(client, func() *placement.Map { return m }, s.credentials)
-	})
+func restoreCluster(ctx context.Context, s *operatorSession, path, nodesFile string) (err error) {
+	var movedNodes []placement.Node
+	if nodesFile != "" {
+		movedNodes, err = readNodesFile(nodesFile)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.Restore(ctx, path, movedNodes...); err != nil {
+		return err
+	}
+	s.recordAction(ctx)
+	if err := replayCatalogLog(ctx, s, false); err != nil {
+		fmt.Fprintln(s.errorOutput, "The buckets and keys will be brought up to date once the storage servers answer:", err)
+	}
+	return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
+}
+
+func restoreRehearsal(ctx context.Context, s *operatorSession, path string) error {
+	clusterID, err := s.RestoreRehearsal(ctx, path)
+	if err != nil {
+		return err
+	}
+	s.recordAction(ctx)
+	return s.printMessage(map[string]any{"membership_paused": true, "cluster_id": clusterID},
+		"Restored as the rehearsal cluster %s. Check it with `ecstore key list` and `ecstore node list`.", clusterID)
 }
 
 func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error {
@@ -67,7 +82,8 @@ func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error
 
 func newResumeCommand() *cobra.Command {
 	var force bool
-	command := newOperatorCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+	command := newMembershipCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+		force := force || s.ConfirmMajorityLoss != nil
 		err := replayCatalogLog(ctx, s, false)
 		if err != nil && force {
 			select {
@@ -86,7 +102,7 @@ func newResumeCommand() *cobra.Command {
 		s.recordAction(ctx)
 		return s.printMessage(map[string]any{"membership_paused": false}, "Membership changes are allowed.")
 	})
-	command.Flags().BoolVar(&force, "force", false, "do not require every server to confirm the map; only for servers that are lost")
+	command.Flags().BoolVar(&force, "force", false, "require only a majority of the servers to confirm the map; for servers that are lost")
 	return command
 }
 

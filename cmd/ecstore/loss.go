@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -240,19 +238,10 @@ func printDependentObjects(s *operatorSession, loss *control.Loss) {
 
 func confirmLoss(ctx context.Context, s *operatorSession, loss *control.Loss) error {
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
-		"Writes that only those disks knew of will be lost. Removed servers that are down now must never run again on their old directories.\nType yes to continue: ",
+		"Writes that only those disks knew of will be lost. Removed servers that are down now must never run again on their old directories.\n",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
-	lines := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		lines <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-lines:
-		if line == "yes" {
-			return nil
-		}
-	case <-ctx.Done():
+	if err := s.askConfirmation(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	return errors.New("nothing was changed: type yes, or pass --yes")
+	return nil
 }

@@ -73,7 +73,7 @@ func writeNodeTable(w io.Writer, nodes []health.Node) {
 // newNodeChangeCommand returns a command that applies a change and, with --wait, follows the moves.
 func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalArgs, getChanges func(names []string) (control.NodeChanges, error)) *cobra.Command {
 	var wait bool
-	command := newOperatorCommand(use, short, validateArguments, func(ctx context.Context, s *operatorSession, names []string) error {
+	command := newMembershipCommand(use, short, validateArguments, func(ctx context.Context, s *operatorSession, names []string) error {
 		changes, err := getChanges(names)
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ func newMaintenanceCommand() *cobra.Command {
 func newMaintenanceStartCommand() *cobra.Command {
 	var selection health.Selection
 	var expiry string
-	command := newOperatorCommand("start [NAME...]", "Start maintenance, or change when it expires", cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) error {
+	command := newMembershipCommand("start [NAME...]", "Start maintenance, or change when it expires", cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) error {
 		end, err := parseExpiry(expiry, time.Now())
 		if err != nil {
 			return err
@@ -36,7 +36,7 @@ func newMaintenanceStartCommand() *cobra.Command {
 
 func newMaintenanceEndCommand() *cobra.Command {
 	var selection health.Selection
-	command := newOperatorCommand("end [NAME...]", "End maintenance now", cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) (err error) {
+	command := newMembershipCommand("end [NAME...]", "End maintenance now", cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) (err error) {
 		selection.Names = names
 		if names, err = s.SetMaintenance(ctx, selection, time.Time{}); err != nil {
 			return err

@@ -131,6 +131,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	s.metrics.MustRegister(service)
 	defer s.metrics.Unregister(service)
 	server.RegisterHandler(wire.MessageMap, rpc.HandlerFunc(s.control.HandleMapRequest))
+	server.RegisterHandler(wire.MessageMapStatus, rpc.HandlerFunc(s.control.HandleMapStatusRequest))
 	store := server.GetStore()
 	putRecord := func(name string, value []byte) error {
 		waiter := engine.NewWaiter()

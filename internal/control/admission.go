@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/placement"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,22 +25,20 @@ const (
 	versionHeader    = "ecstore-version"
 	clusterIDHeader  = "ecstore-cluster-id"
 	mapVersionHeader = "ecstore-map-version"
-	proxyHeader      = "ecstore-proxy"
-	// nameHeader has the suffix with which gRPC accepts any bytes.
-	nameHeader = "ecstore-name-bin"
+	// mapFormatHeader has the cluster version of the process's map. A release before version 4 omits it.
+	mapFormatHeader = "ecstore-map-format"
 )
 
 // addIdentityHeaders is a grpc.UnaryClientInterceptor.
 func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)), nameHeader, a.processName)
-	if a.getClusterID != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, clusterIDHeader, a.getClusterID())
+	ctx = metadata.AppendToOutgoingContext(ctx, versionHeader, strconv.Itoa(int(format.Latest)))
+	var m *placement.Map
+	if a.getMap != nil {
+		m = a.getMap()
 	}
-	if a.getMapVersion != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, mapVersionHeader, strconv.FormatUint(a.getMapVersion(), 10))
-	}
-	if a.isProxy {
-		ctx = metadata.AppendToOutgoingContext(ctx, proxyHeader, "true")
+	if m != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, clusterIDHeader, m.ClusterID,
+			mapVersionHeader, strconv.FormatUint(m.Version, 10), mapFormatHeader, strconv.Itoa(int(m.ClusterVersion)))
 	}
 	return invoke(ctx, method, request, reply, connection, options...)
 }
@@ -76,8 +75,7 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 	}
 	err := f.checkVersion(ctx, isWrite)
 	if err == nil {
-		mapVersion, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)
-		err = f.fence.checkGeneration(ctx, f.local, getHeader(ctx, clusterIDHeader), getHeader(ctx, nameHeader), mapVersion, getHeader(ctx, proxyHeader) != "")
+		err = f.fence.checkGeneration(ctx, f.local, parseMapHeaders(ctx))
 	}
 	// A process of another cluster may read, which is how it finds that out.
 	if err == nil && isWrite {
@@ -87,6 +85,13 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 		return nil, err
 	}
 	return handle(ctx, request)
+}
+
+// parseMapHeaders returns the map of the sender, without its nodes and partitions. A missing header yields a zero field.
+func parseMapHeaders(ctx context.Context) *placement.Map {
+	version, _ := strconv.ParseUint(getHeader(ctx, mapVersionHeader), 10, 64)
+	clusterVersion, _ := decodeVersion([]byte(getHeader(ctx, mapFormatHeader)))
+	return &placement.Map{ClusterID: getHeader(ctx, clusterIDHeader), Version: version, ClusterVersion: clusterVersion}
 }
 
 func getHeader(ctx context.Context, name string) string {

@@ -48,6 +48,7 @@ func (c *testCluster) takeBackup() string {
 }
 
 func (c *testCluster) restoreBackup(path string) {
+	c.followControlPlane()
 	for _, member := range c.members {
 		member.stop()
 		member.options.Directory = c.t.TempDir()

@@ -99,8 +99,7 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 		readClocks: readSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
 		logChecks: make(chan struct{}, 1),
 	}
-	options.getClusterID, options.getMapVersion, options.isProxy = c.getClusterID, c.getMapVersion, options.WithCatalog
-	options.processName = options.Name
+	options.getMap, options.isProxy = c.findMap, options.WithCatalog
 	var err error
 	if c.database, err = dialDatabase(options.Access); err != nil {
 		return nil, err
@@ -138,18 +137,12 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	return c, nil
 }
 
-func (c *Client) getClusterID() string {
+// findMap is GetMap, or nil while Connect waits for the first map.
+func (c *Client) findMap() *placement.Map {
 	if current := c.state.Load(); current != nil {
-		return current.clusterMap.ClusterID
+		return current.clusterMap
 	}
-	return ""
-}
-
-func (c *Client) getMapVersion() uint64 {
-	if current := c.state.Load(); current != nil {
-		return current.clusterMap.Version
-	}
-	return 0
+	return nil
 }
 
 // WaitForMismatch returns an error once the client's directory turns out to belong to another cluster than
@@ -170,7 +163,8 @@ func (c *Client) Close() error {
 	return c.etcd.Close()
 }
 
-// GetMap returns the newest known map, with one atomic load. Its Version never decreases.
+// GetMap returns the newest known map, with one atomic load. Its Version never decreases, except when it
+// replaces a map that it excludes: see placement.Map.IsExcludedBy.
 func (c *Client) GetMap() *placement.Map { return c.state.Load().clusterMap }
 
 // GetClusterVersion returns the highest version of the formats that this process may write.
@@ -206,7 +200,7 @@ func (c *Client) replaceState(previous, next *state) error {
 	if previous != nil && !c.options.WithCatalog && hasNewEpoch(previous.clusterMap, next.clusterMap, c.options.Name) {
 		c.cacheMutex.Lock()
 		defer c.cacheMutex.Unlock()
-		c.writeCacheLocked(next)
+		_ = c.writeCacheLocked(next)
 	}
 	if !c.state.CompareAndSwap(previous, next) {
 		return errStateChanged
@@ -260,22 +254,26 @@ func (c *Client) getCachePath() string { return filepath.Join(c.options.Director
 func (c *Client) writeCache() {
 	c.cacheMutex.Lock()
 	defer c.cacheMutex.Unlock()
-	c.writeCacheLocked(c.state.Load())
+	_ = c.writeCacheLocked(c.state.Load())
 }
 
-// writeCacheLocked only logs a failure: a server with a full disk must keep following the map.
-func (c *Client) writeCacheLocked(current *state) {
+// writeCacheLocked logs a failure, which most callers ignore: a server with a full disk must keep following the map.
+func (c *Client) writeCacheLocked(current *state) error {
 	// Each start of a server changes the incarnations in all processes. Only the proxies write that at once.
 	if cached := c.cachedState; cached != nil && cached.clusterMap == current.clusterMap && reflect.DeepEqual(cached.settings, current.settings) &&
+		// A new token forces a write, so that a change of membership finds a failing disk before it commits.
+		cached.membershipToken == current.membershipToken &&
 		cached.allowsLookahead == current.allowsLookahead && reflect.DeepEqual(cached.catalog, current.catalog) &&
 		(!c.options.WithCatalog || maps.Equal(cached.incarnations, current.incarnations)) {
-		return
+		return nil
 	}
 	c.cachedState = current
-	if err := writeSnapshot(c.getCachePath(), current); err != nil {
+	err := writeSnapshot(c.getCachePath(), current)
+	if err != nil {
 		c.cachedState = nil
 		slog.Warn("cannot write the control cache", "error", err)
 	}
+	return err
 }
 
 func (c *Client) maintainCache(changes <-chan struct{}) {

@@ -79,7 +79,11 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	}
 	// The servers were probed before the read, so a newer map is not from this control plane's history.
 	if findNewestMapVersion(latest.cluster.Nodes) > m.Version {
-		return m, c.fence.checkServers(ctx, c.database, m, latest.cluster.Nodes)
+		return m, c.fence.checkServers(ctx, c.database, c.monitor.prober, m, latest.cluster.Nodes)
+	}
+	// Without a majority, the control plane may be outdated, and its steps would make its map look newer than that of the servers.
+	if !hasRepliesOfMajority(m, latest.cluster.Nodes) {
+		return m, nil
 	}
 	settings, err := c.readSettings(ctx)
 	if err != nil || settings.MembershipPaused {

@@ -37,16 +37,12 @@ type Access struct {
 	// Endpoints are the HOST:PORT client addresses of the members.
 	Endpoints []string
 	TLS       *tls.Config
-	// Credentials authenticate RPC to the storage servers. Only an Operator that adds nodes needs them.
+	// Credentials authenticate RPC to the storage servers. Only an Operator that restores or changes membership needs them.
 	Credentials *security.Credentials
-	// getClusterID, if set, returns the cluster that the process belongs to, or "" before it has one.
-	getClusterID func() string
-	// getMapVersion, if set, returns the version of the process's map, or 0.
-	getMapVersion func() uint64
+	// getMap, if set, returns the map of the process, or nil before it has one.
+	getMap func() *placement.Map
 	// isProxy shortens the delay before a reconnection.
 	isProxy bool
-	// processName is ClientOptions.Name.
-	processName string
 }
 
 // database holds the etcd operations that Client, Operator and the controller share.

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
@@ -22,8 +23,8 @@ import (
 // supersededFileName is in etcd's directory, so that it lasts as long as the state that it describes.
 const supersededFileName = "SUPERSEDED"
 
-// generationFence stops a member for good once a holder of a slot shows it a map of a later generation: the member has
-// missed a restore, and its control plane would act beside the restored one.
+// generationFence stops a member for good once a process shows it a map of a later generation. Only a control plane that a
+// majority of the servers follows can begin a generation, so the member has missed a restore, and would act beside the restored one.
 type generationFence struct {
 	path string
 	// confirmed is a generation that the control plane has reached.
@@ -48,57 +49,60 @@ func (f *generationFence) newSupersededError() error {
 	return fmt.Errorf("this member has missed a restore of the control plane: remove %s, and add the member again or repeat the restore", filepath.Dir(f.path))
 }
 
-// checkServers calls checkGeneration for each of nodes that has reported a newer map than m.
-func (f *generationFence) checkServers(ctx context.Context, local database, m *placement.Map, nodes []health.Node) (lastError error) {
+// checkServers calls checkGeneration with the map of each of nodes that has reported a later generation than m.
+func (f *generationFence) checkServers(ctx context.Context, local database, servers *prober, m *placement.Map, nodes []health.Node) (lastError error) {
 	for index := range nodes {
-		if node := &nodes[index]; node.MapVersion > m.Version {
-			if err := f.checkGeneration(ctx, local, m.ClusterID, node.Name, node.MapVersion, false); err != nil {
-				lastError = fmt.Errorf("server %q has map_version=%d, and the control plane has %d: %w", node.Name, node.MapVersion, m.Version, err)
-			}
+		node := &nodes[index]
+		if placement.GetGeneration(node.MapVersion) <= m.GetGeneration() {
+			continue
+		}
+		fetched, err := fetchMap(ctx, servers.getClient(m.ClusterID), &node.Node, nil)
+		if fetched != nil {
+			err = f.checkGeneration(ctx, local, fetched)
+		}
+		if err != nil {
+			lastError = fmt.Errorf("server %q has map_version=%d, and the control plane has %d: %w", node.Name, node.MapVersion, m.Version, err)
 		}
 	}
 	return lastError
 }
 
-// checkGeneration takes the map of a process. Its error for a superseded member makes a client ask the next one.
-// A proxy or a server without slots is only refused for a later generation, because its directory may be from the rehearsal of a restore.
-func (f *generationFence) checkGeneration(ctx context.Context, local database, clusterID, processName string, mapVersion uint64, isProxy bool) error {
+// checkGeneration decides whether the member serves a process that has processMap. Its refusal makes the process ask the next member.
+func (f *generationFence) checkGeneration(ctx context.Context, local database, processMap *placement.Map) error {
 	if f.superseded.Err() != nil {
 		return rpctypes.ErrGRPCNoLeader
-	} else if getGeneration(mapVersion) <= f.confirmed.Load() {
+	} else if processMap.GetGeneration() <= f.confirmed.Load() {
 		return nil
 	}
-	conditions := []clientv3.Cmp{hasKey(mapVersionKey)}
-	if !isProxy {
-		// A backup may be of any generation, until the storage servers have uploaded their maps.
-		conditions = append(conditions, hasRevision(restoreKey, 0))
-	}
-	response, err := local.commit(ctx, conditions, clientv3.OpGet(mapVersionKey))
-	if err != nil || !response.Succeeded {
+	identity, err := local.readIdentity(ctx)
+	if errors.Is(err, ErrNotInitialized) {
+		return nil
+	} else if err != nil || identity.ClusterID != processMap.ClusterID {
 		return err
 	}
-	identity, err := decodeJSON[mapIdentity]([]byte(mapVersionKey), response.Responses[0].GetResponseRange().Kvs[0].Value)
-	if err != nil || identity.ClusterID != clusterID {
-		return err
-	}
-	if generation := getGeneration(identity.Version); generation >= getGeneration(mapVersion) {
+	if generation := placement.GetGeneration(identity.Version); generation >= processMap.GetGeneration() {
 		f.confirmed.Store(generation)
 		return nil
 	}
-	isHolder := !isProxy
-	if isHolder && processName != "" {
-		m, err := local.readMap(ctx)
-		if err != nil {
-			return err
-		}
-		node := m.FindNode(processName)
-		isHolder = node != nil && m.CountSlots()[node.ID] > 0
+	response, err := local.commit(ctx, nil, clientv3.OpGet(mapKey), clientv3.OpGet(restoreKey))
+	if err != nil {
+		return err
 	}
-	if !isHolder {
+	stored, err := placement.Decode(response.Responses[0].GetResponseRange().Kvs[0].Value)
+	switch {
+	case err != nil || stored.GetGeneration() >= processMap.GetGeneration():
+		return err
+	case processMap.IsExcludedBy(stored):
+		return nil // The process will discard its map.
+	case processMap.ClusterVersion < format.Version4:
+		// This format proves no restore, because a rehearsal may have begun the generation.
 		f.logLimiter.Do(func() {
-			slog.Warn("refusing a process whose directory is from another restore of this cluster: empty it, unless this member has missed that restore", "name", processName, "map_version", mapVersion)
+			slog.Warn("refusing a process with a map from another restore of this cluster: empty its directory if that was a rehearsal, and otherwise remove this member's state",
+				"map_version", processMap.Version)
 		})
 		return rpctypes.ErrGRPCNoLeader
+	case response.Responses[1].GetResponseRange().Count > 0:
+		return nil // The restore has not reached the servers that have this generation. The process will upload its map.
 	}
 	f.supersede(errors.Join(f.newSupersededError(), fsutil.WriteFile(f.path, nil, 0o600)))
 	return rpctypes.ErrGRPCNoLeader

@@ -17,22 +17,6 @@ import (
 	"ecstore/internal/testutil/knownissue"
 )
 
-func TestProxyOfARehearsalStopsNoMember(t *testing.T) {
-	c := startLoggingCluster(t)
-	m, err := c.readMap(t.Context())
-	require.NoError(t, err)
-	access := c.access
-	access.getClusterID, access.getMapVersion = func() string { return m.ClusterID }, func() uint64 { return m.Version + resumeVersionIncrement }
-	access.isProxy = true
-	proxy, err := NewOperator(access)
-	require.NoError(t, err)
-	defer proxy.Close()
-	_, err = proxy.ReadMap(t.Context())
-	require.Error(t, err)
-	_, err = c.readMap(t.Context())
-	require.NoError(t, err)
-}
-
 func TestCatalogOfARehearsalIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	l, seriesStart := newTestLog(), mirror.GetNextSeriesStart(1)
@@ -55,7 +39,7 @@ func TestServersOfAnOlderGenerationAllowNoNewEpoch(t *testing.T) {
 	var liveness health.Liveness
 	liveness.Observe(cluster.Map, func(protocol.NodeID) bool { return true }, 0)
 	m := cluster.Map.Clone()
-	m.Version, m.Nodes[0].State = m.Version+resumeVersionIncrement, placement.StateRemoved
+	m.Version, m.Nodes[0].State = m.Version+placement.VersionsPerGeneration, placement.StateRemoved
 	cluster.AdvanceMap(m, &liveness, 0)
 	require.Equal(t, cluster.Map.Partitions, m.Partitions)
 	for index := range cluster.Nodes {

@@ -13,13 +13,14 @@ import (
 
 func TestUnconfirmedRestoredMapApprovesNoServer(t *testing.T) {
 	c := startLoggingCluster(t)
-	backupPath := c.takeBackup()
-	backup, err := readSnapshot(backupPath)
+	c.servers[0].client.Store(c.newClientWithMapVersion(1))
+	_, err := c.updateMap(t.Context(), func(m *placement.Map) error {
+		err := m.AddNodes([]placement.Node{{Name: "dead", Address: c.allocateAddress()}})
+		m.FindNode("dead").State = placement.StateDead
+		return err
+	})
 	require.NoError(t, err)
-	require.NoError(t, backup.clusterMap.AddNodes([]placement.Node{{Name: "dead", Address: c.allocateAddress()}}))
-	backup.clusterMap.FindNode("dead").State, backup.clusterMap.Version = placement.StateDead, 7
-	require.NoError(t, writeSnapshot(backupPath, backup))
-	c.restoreBackup(backupPath)
+	c.restoreBackup(c.takeBackup())
 
 	prober := newOperatorProber(testCredentials)
 	defer prober.close()
@@ -36,7 +37,7 @@ func TestUnconfirmedRestoredMapApprovesNoServer(t *testing.T) {
 	m, err := c.readMap(t.Context())
 	require.NoError(t, err)
 	for _, server := range c.servers {
-		server.client.Store(newClientWithMapVersion(m.Version))
+		server.client.Store(c.newClientWithMapVersion(m.Version))
 	}
 	requireApproval(true)
 }
@@ -48,9 +49,7 @@ func TestHealthReportsAHolderWithAnOutdatedMap(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, err)
-	for _, server := range c.servers[1:] {
-		server.client.Store(newClientWithMapVersion(m.Version))
-	}
+	c.servers[0].client.Store(c.newClientWithMapVersion(1))
 	for mapAge, isExpected := range map[time.Duration]bool{0: false, mapPropagationTimeout: true} {
 		prober := newOperatorProber(testCredentials)
 		defer prober.close()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/security"
@@ -42,6 +43,8 @@ type testCluster struct {
 	servers   []*fakeServer
 	accessKey catalog.AccessKey
 	nextPort  int
+	// lastMap is the map of the servers without a client, which outlasts the loss of the control plane.
+	lastMap atomic.Pointer[placement.Map]
 }
 
 type testMember struct {
@@ -53,6 +56,7 @@ type testMember struct {
 // fakeServer answers probes and reports every copy and join as finished at once.
 type fakeServer struct {
 	node     placement.Node
+	cluster  *testCluster
 	client   atomic.Pointer[Client]
 	acceptor *succession.Acceptor
 	registry *nodeid.Registry
@@ -123,7 +127,7 @@ func (m *testMember) start(t *testing.T) {
 func (c *testCluster) createServers(count int) (nodes []placement.Node) {
 	for range count {
 		name := fmt.Sprint("storage-", len(c.servers))
-		server := &fakeServer{node: placement.Node{Name: name, Address: c.allocateAddress(), AdminAddress: c.allocateAddress(), Rack: name}}
+		server := &fakeServer{cluster: c, node: placement.Node{Name: name, Address: c.allocateAddress(), AdminAddress: c.allocateAddress(), Rack: name}}
 		c.servers, nodes = append(c.servers, server), append(nodes, server.node)
 	}
 	return nodes
@@ -160,26 +164,53 @@ func (s *fakeServer) listen(t *testing.T, m *placement.Map) {
 
 // Handle implements rpc.Handler.
 func (s *fakeServer) Handle(call rpc.Call, payload []byte) {
-	if wire.GetMessageType(payload) == wire.MessageVote {
+	switch wire.GetMessageType(payload) {
+	case wire.MessageVote:
 		s.acceptor.Handle(call, payload)
-		return
-	} else if wire.GetMessageType(payload) == wire.MessageReserveNodeIDs {
+	case wire.MessageReserveNodeIDs:
 		s.registry.Handle(call, payload)
-		return
+	case wire.MessageMap:
+		go func() { call.Reply(rpc.Bytes(wire.AppendMapReply(nil, s.getState().clusterMap.Encode()))) }()
+	case wire.MessageMapStatus:
+		go func() {
+			current := s.getState()
+			call.Reply(rpc.Bytes(wire.AppendMapStatusReply(nil, wire.MapStatus{MapVersion: current.clusterMap.Version, MembershipToken: current.membershipToken})))
+		}()
+	default:
+		go func() {
+			call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getState().clusterMap.Version})
+		}()
 	}
-	call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getMapVersion()})
 }
 
-func (s *fakeServer) getMapVersion() uint64 {
+// getState returns the state of the server's client. A server without one adopts whatever the control plane has, and uploads nothing.
+func (s *fakeServer) getState() *state {
 	if client := s.client.Load(); client != nil {
-		return client.GetMap().Version
+		return client.state.Load()
 	}
-	return 1
+	return s.cluster.followControlPlane()
+}
+
+func (c *testCluster) followControlPlane() *state {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout/2)
+	defer cancel()
+	current, err := c.readState(ctx, clientv3.OpGet(membershipTokenKey))
+	if err != nil {
+		current = newState()
+	}
+	current.clusterMap, err = c.readMap(ctx)
+	if err != nil {
+		current.clusterMap = c.lastMap.Load()
+	} else {
+		c.lastMap.Store(current.clusterMap)
+	}
+	return current
 }
 
 // startServers makes the servers listen that m has added.
 func (c *testCluster) startServers(m *placement.Map, err error) {
 	require.NoError(c.t, err)
+	c.lastMap.Store(m)
 	for _, server := range c.servers {
 		if server.stop == nil {
 			server.listen(c.t, m)

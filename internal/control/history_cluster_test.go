@@ -225,6 +225,8 @@ func (s *restartableServer) newHandler(client *Client) rpc.HandlerFunc {
 			registry.Handle(call, payload)
 		case wire.MessageMap:
 			client.HandleMapRequest(call, payload)
+		case wire.MessageMapStatus:
+			client.HandleMapStatusRequest(call, payload)
 		default:
 			call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: client.GetMap().Version})
 		}

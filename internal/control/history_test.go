@@ -38,16 +38,16 @@ var historySteps = []historyStep{
 	{name: "create a key", weight: 2, run: (*historyTest).createKey},
 	{name: "revoke a key", weight: 3, run: func(h *historyTest) { h.revokeKey(h.control) }},
 	{name: "create a bucket", weight: 2, run: (*historyTest).createBucket},
-	{name: "add a node", weight: 2, run: (*historyTest).addNode, isOpen: true},
-	{name: "update a node", weight: 3, run: (*historyTest).updateNode, isOpen: true},
-	{name: "remove a node", weight: 1, run: (*historyTest).removeNode, isOpen: true},
+	{name: "add a node", weight: 2, run: (*historyTest).addNode},
+	{name: "update a node", weight: 3, run: (*historyTest).updateNode},
+	{name: "remove a node", weight: 1, run: (*historyTest).removeNode},
 	{name: "take backups", weight: 2, run: (*historyTest).takeBackups},
-	{name: "restore", weight: 3, run: (*historyTest).restoreAnyFile, isOpen: true},
-	{name: "rehearse", weight: 2, run: (*historyTest).rehearse, isOpen: true},
+	{name: "restore", weight: 3, run: (*historyTest).restoreAnyFile},
+	{name: "rehearse", weight: 2, run: (*historyTest).rehearse},
 	{name: "use a second control plane", weight: 1, run: (*historyTest).useSecondControlPlane, isOpen: true},
-	{name: "start a server on a directory of another control plane", weight: 1, run: (*historyTest).startForeignServer, isOpen: true},
+	{name: "start a server on a directory of another control plane", weight: 1, run: (*historyTest).startForeignServer},
 	{name: "restart a proxy on any directory", weight: 3, run: (*historyTest).restartProxy},
-	{name: "roll the member back", weight: 1, run: (*historyTest).rollBackMember, isOpen: true},
+	{name: "roll the member back", weight: 1, run: (*historyTest).rollBackMember},
 	{name: "stop servers", weight: 3, run: (*historyTest).stopSomeServers},
 	{name: "recover", weight: 4, run: (*historyTest).recoverCluster},
 }
@@ -277,9 +277,8 @@ func (h *historyTest) restoreAnyFile() {
 
 func (h *historyTest) rehearse() {
 	h.scratch.restartIn(h.t.TempDir())
-	require.NoError(h.t, h.scratch.Restore(h.t.Context(), h.lastBackup))
-	// The log is out of reach, as the restore guide requires.
-	h.runCommand("replay", func(ctx context.Context) error { return h.scratch.ReplayCatalogLog(ctx, h.getLog(""), true) })
+	_, err := h.scratch.RestoreRehearsal(h.t.Context(), h.lastBackup)
+	require.NoError(h.t, err)
 	h.changeScratchMap()
 }
 
@@ -294,7 +293,8 @@ func (h *historyTest) useSecondControlPlane() {
 
 // changeScratchMap tries to remove a node through the scratch control plane, and keeps the files that result.
 func (h *historyTest) changeScratchMap() {
-	h.runCommand("resume", func(ctx context.Context) error { return h.scratch.ResumeMembership(ctx, testCredentials, true) })
+	h.scratch.followTimeout = 300 * time.Millisecond // The servers follow the real control plane, so each wait for them lasts this long.
+	require.Error(h.t, h.scratch.ResumeMembership(h.t.Context(), testCredentials, true))
 	h.changeNodes(h.scratch, NodeChanges{Remove: []string{chooseElement(h.random, h.servers).node.Name}})
 	h.takeBackup(h.scratch)
 	for _, withCatalog := range []bool{true, false} {

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/placement"
 )
 
 func TestUploadWithoutASecretDoesNotEndTheWaitForIt(t *testing.T) {
@@ -33,7 +35,8 @@ func TestRestoreAdoptsNothingFromTheProxyOfARehearsal(t *testing.T) {
 	require.NoError(t, proxy.Close())
 	rehearsed := proxy.state.Load().clone()
 	rehearsed.clusterMap = rehearsed.clusterMap.Clone()
-	rehearsed.clusterMap.Version += resumeVersionIncrement
+	rehearsed.clusterMap.ClusterVersion = format.Version3
+	rehearsed.clusterMap.Version += placement.VersionsPerGeneration
 	rehearsed.catalog.LogSequence = mirror.GetNextSeriesStart(rehearsed.catalog.LogSequence)
 	require.NoError(t, writeSnapshot(proxy.getCachePath(), rehearsed))
 
@@ -45,7 +48,7 @@ func TestRestoreAdoptsNothingFromTheProxyOfARehearsal(t *testing.T) {
 	require.Equal(t, expected, c.readContents())
 	m, err := c.readMap(ctx)
 	require.NoError(t, err)
-	require.Zero(t, getGeneration(m.Version))
+	require.Zero(t, m.GetGeneration())
 	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
 	c.waitForContents(proxy, expected)
 }
@@ -56,7 +59,7 @@ func TestResumeWithoutAPauseNeedsTheServers(t *testing.T) {
 	c.servers[0].stop()
 	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, false), "storage-0")
 	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
-	c.servers[1].client.Store(newClientWithMapVersion(7))
+	c.servers[1].client.Store(c.newClientWithMapVersion(7))
 	require.ErrorContains(t, c.ResumeMembership(ctx, testCredentials, true), "map_version=7")
 }
 

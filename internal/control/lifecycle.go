@@ -72,7 +72,7 @@ func (s RuleSource) ReadCurrentBucket(ctx context.Context, name string) (*catalo
 	if err != nil || bucket.Lifecycle == "" {
 		return bucket, err
 	}
-	if identity, err := s.readIdentity(ctx); err != nil || identity.ClusterID != s.getClusterID() {
+	if identity, err := s.readIdentity(ctx); err != nil || identity.ClusterID != s.GetMap().ClusterID {
 		return nil, cmp.Or(err, errClusterMismatch)
 	}
 	if _, err := s.checkLogEnd(ctx, s.Log); err != nil {

@@ -2,35 +2,11 @@ package control
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/placement"
 )
-
-func TestProxyOfARehearsalUploadsNoMapAfterARealRestore(t *testing.T) {
-	c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
-	backup := c.takeBackup()
-	restoreAndResume := func() {
-		c.restoreBackup(backup)
-		require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
-		require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
-	}
-	restoreAndResume()
-	rehearsalSecond := time.Now().Unix()
-	_, err := c.updateMap(ctx, func(m *placement.Map) error { m.Nodes[0].State = placement.StateRemoved; return nil })
-	require.NoError(t, err)
-	require.NoError(t, c.connect(directory, true).Close())
-	waitUntil(t, "the next second", func() bool { return time.Now().Unix() > rehearsalSecond })
-	restoreAndResume()
-	proxy := c.connect(directory, true)
-	waitUntil(t, "the proxy's lease", proxy.HasLease)
-	require.Equal(t, placement.StateActive, proxy.GetMap().Nodes[0].State)
-	settings, err := c.readSettings(ctx)
-	require.NoError(t, err)
-	require.False(t, settings.MembershipPaused)
-}
 
 func TestDivergedMapsKeepTheProgressOfBoth(t *testing.T) {
 	for name, extraVersions := range map[string]uint64{"lower version": 0, "equal version": 1, "higher version": 2} {

@@ -4,14 +4,12 @@ import (
 	"context"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // addNodeToEachCopy adds another node in each of two copies of the control plane, and calls injectFault in between.
@@ -34,9 +32,9 @@ func (c *testCluster) stopFirstServers(count int) {
 	}
 }
 
-func TestCopiesOfAControlPlaneWithOneCommonServerAssignDistinctNodeIDs(t *testing.T) {
+func TestCopiesOfAControlPlaneAssignDistinctNodeIDs(t *testing.T) {
 	c := startLoggingCluster(t)
-	original, copied := c.addNodeToEachCopy(func() { c.stopFirstServers(protocol.SlotCount - 1) })
+	original, copied := c.addNodeToEachCopy(func() { c.stopFirstServers(protocol.SlotCount/2 - 1) })
 	require.NotEqual(t, getLastNode(original).ID, getLastNode(copied).ID)
 	for _, pair := range [][2]*placement.Map{{original, copied}, {copied, original}} {
 		merged := pair[0].Clone()
@@ -51,7 +49,7 @@ func TestControlPlaneThatLacksANodeAddsNone(t *testing.T) {
 	original, err := c.ChangeNodes(t.Context(), NodeChanges{Add: c.createServers(1)})
 	require.NoError(t, err)
 	c.servers[0].stop()
-	(&fakeServer{node: c.servers[0].node}).listen(t, original)
+	(&fakeServer{cluster: c, node: c.servers[0].node}).listen(t, original)
 	switchToCopy()
 	_, err = c.ChangeNodes(t.Context(), NodeChanges{Add: c.createServers(1)})
 	require.ErrorContains(t, err, "the control plane is outdated")
@@ -83,13 +81,7 @@ func TestCanceledAdditionReleasesItsLock(t *testing.T) {
 	}
 	_, err := c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})
 	require.Error(t, err)
-	locks, err := c.readKeys(t.Context(), nodeAdditionLockPrefix, clientv3.WithPrefix())
+	locks, err := c.readKeys(t.Context(), membershipLockPrefix, clientv3.WithPrefix())
 	require.NoError(t, err)
 	require.Empty(t, locks.Kvs)
-}
-
-func TestKnownIssueCopiesWithoutACommonServerAssignOneNodeIDTwice(t *testing.T) {
-	c := startLoggingCluster(t)
-	original, copied := c.addNodeToEachCopy(func() { c.stopFirstServers(protocol.SlotCount) })
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, getLastNode(original).ID, getLastNode(copied).ID) })
 }

@@ -44,15 +44,33 @@ type NodeUpdate struct {
 	Apply func(*placement.Node)
 }
 
-// ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service.
+// ChangeNodes applies changes, unless fewer than protocol.SlotCount nodes would remain in service. It returns once a majority
+// of the storage servers has stored the new map.
 func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*placement.Map, error) {
 	if err := validateAdminAddresses(changes.Add); err != nil {
 		return nil, err
 	}
-	if len(changes.Add) > 0 {
-		return o.addNodes(ctx, changes)
-	}
-	return o.updateNodes(ctx, changes.applyToMap)
+	return o.changeNodeList(ctx, changes.Add, changes.applyToMap)
+}
+
+// changeNodeList applies change, which adds addedNodes, on a majority of the storage servers.
+func (o *Operator) changeNodeList(ctx context.Context, addedNodes []placement.Node, change func(*placement.Map) error) (*placement.Map, error) {
+	preview := func(m *placement.Map) error { return cmp.Or(o.checkMembershipIsResumed(ctx), change(m)) }
+	return o.changeMembership(ctx, preview, func(c *membershipChange) (*placement.Map, error) {
+		if len(addedNodes) == 0 {
+			return o.updateNodes(ctx, change)
+		}
+		firstID, err := c.reserveNodeIDs(ctx, addedNodes)
+		if err != nil {
+			return nil, err
+		}
+		return o.updateNodes(ctx, func(m *placement.Map) error {
+			if err := m.SkipToNodeID(firstID); err != nil {
+				return err
+			}
+			return change(m)
+		})
+	})
 }
 
 func (c NodeChanges) applyToMap(m *placement.Map) error {
@@ -132,7 +150,7 @@ func applyNodeUpdates(m *placement.Map, updates []NodeUpdate) error {
 // SetMaintenance keeps the selected nodes from being replaced automatically until end, or with a zero end allows
 // that again. It skips dead and removed nodes, and returns the names of the others.
 func (o *Operator) SetMaintenance(ctx context.Context, selection health.Selection, end time.Time) (names []string, err error) {
-	_, err = o.updateNodes(ctx, func(m *placement.Map) error {
+	_, err = o.changeNodeList(ctx, nil, func(m *placement.Map) error {
 		selected, err := selection.FindNodes(m)
 		if err != nil {
 			return err
@@ -153,8 +171,16 @@ func (o *Operator) SetMaintenance(ctx context.Context, selection health.Selectio
 
 // updateNodes is updateMap, unless membership changes are paused.
 func (o *Operator) updateNodes(ctx context.Context, change func(*placement.Map) error) (*placement.Map, error) {
-	if settings, err := o.readSettings(ctx); err != nil || settings.MembershipPaused {
-		return nil, cmp.Or(err, errMembershipPaused)
+	if err := o.checkMembershipIsResumed(ctx); err != nil {
+		return nil, err
 	}
 	return o.updateMap(ctx, change)
+}
+
+func (o *Operator) checkMembershipIsResumed(ctx context.Context) error {
+	settings, err := o.readSettings(ctx)
+	if err == nil && settings.MembershipPaused {
+		return errMembershipPaused
+	}
+	return err
 }

@@ -19,6 +19,11 @@ import (
 type Operator struct {
 	database
 	credentials *security.Credentials
+	// ConfirmMajorityLoss, if set, lets a restore or a change of membership go on without a majority of the storage servers.
+	// It receives the names of the holders that are silent or cannot write, and returns an error to cancel the command.
+	ConfirmMajorityLoss func(serverNames []string) error
+	// followTimeout bounds the wait for running servers to receive a map. Only tests change it.
+	followTimeout time.Duration
 }
 
 // NewOperator returns without waiting for a connection.
@@ -27,7 +32,7 @@ func NewOperator(access Access) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{db, access.Credentials}, nil
+	return &Operator{database: db, credentials: access.Credentials, followTimeout: defaultFollowTimeout}, nil
 }
 
 // Close disconnects.

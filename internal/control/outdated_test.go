@@ -203,13 +203,14 @@ func TestCopyWithoutOldSecretsDeletesNoKey(t *testing.T) {
 func TestForcedResumeKeepsANewerMap(t *testing.T) {
 	c := startLoggingCluster(t)
 	c.restoreBackup(c.takeBackup())
-	c.servers[0].client.Store(newClientWithMapVersion(7))
+	c.servers[0].client.Store(c.newClientWithMapVersion(7))
 	require.ErrorContains(t, c.ResumeMembership(t.Context(), testCredentials, true), "map_version=7")
 }
 
-func newClientWithMapVersion(version uint64) *Client {
-	client := new(Client)
-	client.state.Store(&state{clusterMap: &placement.Map{Version: version}})
+func (c *testCluster) newClientWithMapVersion(version uint64) *Client {
+	client, m := new(Client), c.lastMap.Load().Clone()
+	m.Version = version
+	client.state.Store(&state{clusterMap: m})
 	return client
 }
 
@@ -219,14 +220,17 @@ func TestMemberThatMissedARestoreStops(t *testing.T) {
 			m, err := c.readMap(c.t.Context())
 			require.NoError(c.t, err)
 			access := c.access
-			access.getClusterID, access.getMapVersion = func() string { return m.ClusterID }, func() uint64 { return m.Version + resumeVersionIncrement }
+			m.Version += placement.VersionsPerGeneration
+			access.getMap = func() *placement.Map { return m }
 			operator, err := NewOperator(access)
 			require.NoError(c.t, err)
 			defer operator.Close()
 			_, err = operator.ReadMap(c.t.Context())
 			require.Error(c.t, err)
 		},
-		"probe": func(c *testCluster) { c.servers[0].client.Store(newClientWithMapVersion(1 + resumeVersionIncrement)) },
+		"probe": func(c *testCluster) {
+			c.servers[0].client.Store(c.newClientWithMapVersion(1 + placement.VersionsPerGeneration))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startLoggingCluster(t)

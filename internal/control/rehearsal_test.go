@@ -1,8 +1,6 @@
 package control
 
 import (
-	"net"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,7 +8,6 @@ import (
 
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
-	"ecstore/internal/rpc"
 	"ecstore/internal/testutil/knownissue"
 )
 
@@ -20,7 +17,7 @@ func (c *testCluster) writeRehearsalBackup() string {
 	s, err := readSnapshot(path)
 	require.NoError(c.t, err)
 	s.catalog.LogSequence = mirror.GetNextSeriesStart(s.catalog.LogSequence)
-	s.clusterMap.Version += resumeVersionIncrement
+	s.clusterMap.Version += placement.VersionsPerGeneration
 	s.clusterMap.Nodes[0].State = placement.StateRemoved
 	require.NoError(c.t, writeSnapshot(path, s))
 	return path
@@ -31,9 +28,6 @@ func TestBackupOfARehearsalBeginsNoSeries(t *testing.T) {
 	backup := c.writeRehearsalBackup()
 	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
 	expected := c.readContents()
-	openLog := func(*placement.Map) *mirror.Log { return c.log }
-	require.ErrorIs(t, CheckBackup(backup, openLog), mirror.ErrUnknownSeries)
-	require.NoError(t, CheckBackup(c.takeBackup(), openLog))
 	c.restoreBackup(backup)
 	for _, force := range []bool{false, true} {
 		require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, force), mirror.ErrUnknownSeries)
@@ -62,40 +56,6 @@ func TestBackupOfARehearsalAdoptsTheCheckpointWithItsSequence(t *testing.T) {
 	require.Equal(t, expected, c.readContents())
 }
 
-func TestOnlyAHolderSupersedesAMember(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
-	pause, err := c.pauseMembership(ctx)
-	require.NoError(t, err)
-	m, err := c.updateMap(ctx, func(m *placement.Map) error {
-		m.Nodes = append(m.Nodes, placement.Node{ID: 15, Name: "spare", Address: c.allocateAddress(), Weight: 1})
-		return nil
-	}, pause)
-	require.NoError(t, err)
-	fence, laterVersion := c.members[0].server.filter.fence, m.Version+resumeVersionIncrement
-
-	cluster, err := c.queryCluster(ctx, testCredentials)
-	require.NoError(t, err)
-	cluster.Nodes[14].MapVersion = laterVersion
-	leader := &controller{database: c.database, monitor: new(monitor), fence: fence}
-	leader.monitor.latest.Store(&observation{cluster: cluster})
-	_, err = leader.runStep(ctx)
-	assert.ErrorContains(t, err, "spare")
-	require.NoError(t, fence.superseded.Err(), "after a probe")
-
-	for _, name := range []string{"unknown", "spare", "storage-1"} {
-		server := &Client{options: ClientOptions{Access: c.access, Directory: t.TempDir(), Name: name}}
-		cached := newState()
-		cached.clusterMap = m.Clone()
-		cached.clusterMap.Version = laterVersion
-		require.NoError(t, writeSnapshot(server.getCachePath(), cached))
-		require.NoError(t, fence.superseded.Err(), "before the request of %s", name)
-		server, err = Connect(ctx, server.options)
-		require.NoError(t, err)
-		t.Cleanup(func() { server.Close() })
-	}
-	waitUntil(t, "the holder's request", func() bool { return fence.superseded.Err() != nil })
-}
-
 func TestKnownIssueForcedReplayWithoutTheLogAcceptsARehearsal(t *testing.T) {
 	c, ctx, key := startLoggingCluster(t), t.Context(), GenerateAccessKey("newer")
 	backup := c.writeRehearsalBackup()
@@ -120,60 +80,6 @@ func TestForcedReplayIgnoresACopyFromBeforeARealForcedResume(t *testing.T) {
 		waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, replica, true) == nil })
 		require.NotContains(t, c.readContents().AccessKeys, key.ID)
 	}
-}
-
-func TestKnownIssueRestoreAdoptsTheMapOfARehearsal(t *testing.T) {
-	c := startLoggingCluster(t)
-	server := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir()}}
-	_, err := server.loadState()
-	require.NoError(t, err)
-	c.restoreBackup(c.writeRehearsalBackup())
-	_, err = server.loadState()
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, placement.StateActive, server.GetMap().Nodes[0].State) })
-}
-
-func TestKnownIssueRehearsalDirectoryOfAHolderSupersedesAMember(t *testing.T) {
-	c := startLoggingCluster(t)
-	m, err := c.readMap(t.Context())
-	require.NoError(t, err)
-	fence, err := openGenerationFence(t.TempDir())
-	require.NoError(t, err)
-	require.Error(t, fence.checkGeneration(t.Context(), c.database, m.ClusterID, "storage-1", m.Version+resumeVersionIncrement, false))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, fence.superseded.Err()) })
-}
-
-func TestProxyFetchesALaterGenerationOnlyFromAHolder(t *testing.T) {
-	c := startLoggingCluster(t)
-	rehearsed, err := readSnapshot(c.writeRehearsalBackup())
-	require.NoError(t, err)
-	spare, clusterID := new(Client), rehearsed.clusterMap.ClusterID
-	spare.state.Store(rehearsed)
-	listener, err := net.Listen("tcp", c.allocateAddress())
-	require.NoError(t, err)
-	transport := rpc.NewServer(rpc.ServerConfig{ClusterID: clusterID, NodeID: 1, Credentials: testCredentials}, rpc.HandlerFunc(spare.HandleMapRequest))
-	go transport.Serve(listener)
-	defer transport.Close()
-
-	proxy := &Client{lifetime: t.Context(), servers: rpc.NewClient(rpc.ClientConfig{ClusterID: clusterID, Name: "proxy", Credentials: testCredentials})}
-	defer proxy.servers.Close()
-	proxy.state.Store(&state{clusterMap: &placement.Map{ClusterID: clusterID, Version: 1, Nodes: []placement.Node{{ID: 1, Name: "spare", Address: listener.Addr().String()}}}})
-	// A fetch can exceed logPollInterval under load.
-	for attempt := 0; attempt < 30 && proxy.GetMap().Version == 1; attempt++ {
-		proxy.fetchNewerMap()
-	}
-	require.Zero(t, getGeneration(proxy.GetMap().Version))
-
-	withHolder := proxy.GetMap().Clone()
-	withHolder.Partitions = slices.Clone(rehearsed.clusterMap.Partitions[:1])
-	for slot := range withHolder.Partitions[0].Nodes {
-		withHolder.Partitions[0].Nodes[slot] = 1
-	}
-	proxy.state.Store(&state{clusterMap: withHolder})
-	waitUntil(t, "the holder's map", func() bool {
-		proxy.fetchNewerMap()
-		return proxy.GetMap().Version == rehearsed.clusterMap.Version
-	})
 }
 
 func TestProxyDoesNotServeAKeyThatARefusedBackupRevokes(t *testing.T) {
@@ -201,18 +107,6 @@ func TestProxyDoesNotServeALaterKeyThatARefusedBackupRevokes(t *testing.T) {
 	_, err = proxy.loadState()
 	require.NoError(t, err)
 	require.Error(t, proxy.checkKnownChanges())
-}
-
-func TestKnownIssueSpareOfAnEarlierRehearsalRemovesAServer(t *testing.T) {
-	c := startLoggingCluster(t)
-	rehearsed, err := readSnapshot(c.writeRehearsalBackup())
-	require.NoError(t, err)
-	restored, err := c.readMap(t.Context())
-	require.NoError(t, err)
-	restored.Version += 2 * resumeVersionIncrement
-	spare := &Client{options: ClientOptions{Name: "spare"}}
-	merged := spare.mergeMaps(rehearsed.clusterMap, restored)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, placement.StateActive, merged.Nodes[0].State) })
 }
 
 func TestRefusedRehearsalBackupStopsNoProxy(t *testing.T) {

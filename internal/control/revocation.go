@@ -37,7 +37,7 @@ func putUnloggedRevocations(s *state) (operations []clientv3.Op) {
 func (c *Client) uploadRevocations(local, stored *state) error {
 	if local == nil || local.catalog.LogSequence > stored.catalog.LogSequence {
 		return nil
-	} else if mirror.IsSeriesStart(local.catalog.LogSequence) && getGeneration(local.clusterMap.Version) != getGeneration(stored.clusterMap.Version) {
+	} else if mirror.IsSeriesStart(local.catalog.LogSequence) && local.clusterMap.GetGeneration() != stored.clusterMap.GetGeneration() {
 		return nil // The copy may be from a rehearsal.
 	}
 	var operations []clientv3.Op

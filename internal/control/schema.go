@@ -26,7 +26,9 @@ const (
 	mapDeltaKey = clusterPrefix + "map-delta"
 	// mapVersionKey holds a mapIdentity, and is written in the same transaction.
 	mapVersionKey = clusterPrefix + "map-version"
-	settingsKey   = clusterPrefix + "settings"
+	// membershipTokenKey holds a random number from the latest change of membership, from cluster version 4 on.
+	membershipTokenKey = clusterPrefix + "membership-token"
+	settingsKey        = clusterPrefix + "settings"
 	// incarnationPrefix holds the newest incarnation of each server, by node ID.
 	incarnationPrefix = clusterPrefix + "server-incarnations/"
 	// versionKey holds the version that every process must support. It is absent in a cluster that

@@ -39,43 +39,31 @@ func (c *Client) HandleMapRequest(call rpc.Call, payload []byte) {
 	go func() { call.Reply(rpc.Bytes(wire.AppendMapReply(nil, c.GetMap().Encode()))) }()
 }
 
-// fetchNewerMap adopts the newest map of a few random servers. One of an older release refuses the message.
-// A later generation needs a server that has slots in the client's map, as in generationFence.checkGeneration.
+// fetchNewerMap adopts the newest map of a few random servers.
 func (c *Client) fetchNewerMap() {
+	if c.servers == nil {
+		return
+	}
 	current := c.GetMap()
 	nodes := slices.DeleteFunc(health.ListNodes(current), func(node health.Node) bool { return node.Condition == health.ConditionUnused })
-	var ids []protocol.NodeID
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), mapQueryCount)] {
-		ids = append(ids, nodes[index].ID)
-	}
-	c.queryServers(c.lifetime, current, ids, func(ctx context.Context, id protocol.NodeID, peer *rpc.Peer) {
-		payload, err := peer.Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendMapRequest(nil, current.Version)))
-		if err == nil {
-			payload, err = wire.DecodeMapReply(payload)
-		}
-		if err != nil || len(payload) == 0 {
-			return
-		}
-		fetched, err := placement.Decode(payload)
-		if err == nil && (getGeneration(fetched.Version) == getGeneration(current.Version) || current.CountSlots()[id] > 0) {
-			c.updateState(func(s *state) bool {
-				isNewer := fetched.ClusterID == s.clusterMap.ClusterID && fetched.Version > s.clusterMap.Version
-				s.clusterMap = fetched
-				return isNewer
-			})
-		}
-	})
-}
-
-// queryServers calls query for each of ids at once, with a timeout of logPollInterval.
-func (c *Client) queryServers(ctx context.Context, m *placement.Map, ids []protocol.NodeID, query func(context.Context, protocol.NodeID, *rpc.Peer)) {
-	ctx, cancel := context.WithTimeout(ctx, logPollInterval)
+	ctx, cancel := context.WithTimeout(c.lifetime, logPollInterval)
 	defer cancel()
 	var queries sync.WaitGroup
-	for _, id := range ids {
-		if node := m.GetNode(id); node != nil && c.servers != nil {
-			queries.Go(func() { query(ctx, id, c.servers.GetPeer(uint32(id), node.Address)) })
-		}
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), mapQueryCount)] {
+		queries.Go(func() {
+			fetched, _ := fetchMap(ctx, c.servers, &nodes[index].Node, current) // The next round asks other servers.
+			if fetched != nil {
+				c.adoptLaterMap(fetched)
+			}
+		})
 	}
 	queries.Wait()
+}
+
+func (c *Client) adoptLaterMap(fetched *placement.Map) {
+	c.updateState(func(s *state) bool {
+		isLater := s.clusterMap.IsExcludedBy(fetched) || fetched.Version > s.clusterMap.Version && !fetched.IsExcludedBy(s.clusterMap)
+		s.clusterMap = fetched
+		return isLater
+	})
 }

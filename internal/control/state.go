@@ -19,6 +19,8 @@ type state struct {
 	settings   Settings
 	// requiredVersion is the value of versionKey. It is 0 in a cached state.
 	requiredVersion format.Version
+	// membershipToken is the value of membershipTokenKey. It is 0 in a cached state.
+	membershipToken uint64
 	incarnations    map[protocol.NodeID]uint64
 	catalog         catalog.Contents
 	// catalogRevision is the etcd revision of the last catalog change, or 0 if catalog is not from etcd alone.
@@ -82,6 +84,12 @@ func (s *state) applyKey(entry *mvccpb.KeyValue) (err error) {
 		version, err := decodeVersion(value)
 		s.requiredVersion = version
 		return err
+	case membershipTokenKey:
+		token, err := decodeJSON[uint64](key, value)
+		if err != nil {
+			return err
+		}
+		s.membershipToken = *token
 	case catalogRevisionKey:
 		s.catalogRevision = entry.ModRevision
 	case logSequenceKey:

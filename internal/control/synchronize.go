@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 )
@@ -88,7 +87,7 @@ func (c *Client) loadState() (int64, error) {
 	}
 	previous := c.state.Load()
 	if next.clusterMap, err = c.reconcileMap(*identity); errors.Is(err, errClusterMismatch) && next.settings.MembershipPaused {
-		return 0, fmt.Errorf("the control plane was restored from the backup of another cluster: it has cluster_id=%q, expected %q", identity.ClusterID, c.getClusterID())
+		return 0, fmt.Errorf("the control plane was restored from the backup of another cluster: it has cluster_id=%q, expected %q", identity.ClusterID, c.GetMap().ClusterID)
 	} else if err != nil {
 		return 0, err
 	}
@@ -96,7 +95,9 @@ func (c *Client) loadState() (int64, error) {
 		return 0, err
 	}
 	local := cmp.Or(previous, newState())
-	c.mergeIncarnations(next, local.incarnations)
+	if previous != nil && !previous.clusterMap.IsExcludedBy(next.clusterMap) {
+		c.mergeIncarnations(next, local.incarnations)
+	}
 	next.requiredVersion = max(next.requiredVersion, local.requiredVersion)
 	// The catalog in etcd may grant access that has been withdrawn since.
 	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
@@ -139,7 +140,7 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 		stored, err := placement.Decode(value)
 		if err != nil {
 			return nil, err
-		} else if newest = c.mergeMaps(local, stored); newest.Version == stored.Version && newest.HasSameContent(stored) {
+		} else if newest = placement.MergeMaps(local, stored); newest.Version == stored.Version && newest.HasSameContent(stored) {
 			return nil, nil
 		}
 		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", stored.Version)
@@ -153,36 +154,6 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 		return local, nil // Subscribers compare maps by pointer.
 	}
 	return newest, err
-}
-
-// mergeMaps returns a copy of the newer map with the progress of the other. Across generations, an epoch is known to be real only
-// if the holders have chosen it, from cluster version 3 on, and not in a proxy, whose map may be from a rehearsal.
-func (c *Client) mergeMaps(local, stored *placement.Map) *placement.Map {
-	newer, older := stored, local
-	if isNewerMap(local, stored) {
-		newer, older = local, stored
-	}
-	merged := newer.Clone()
-	merged.ClusterVersion = max(merged.ClusterVersion, stored.ClusterVersion)
-	if getGeneration(older.Version) == getGeneration(newer.Version) || !c.options.WithCatalog && older.ClusterVersion >= format.Version3 {
-		merged.MergeProgress(older)
-	}
-	return merged
-}
-
-// isNewerMap reports whether m is later than other. Within a generation later epochs suffice, because commands can
-// raise the version of an outdated control plane's map.
-func isNewerMap(m, other *placement.Map) bool {
-	return m.Version > other.Version || getGeneration(m.Version) == getGeneration(other.Version) && hasHigherEpoch(m, other) && !hasHigherEpoch(other, m)
-}
-
-func hasHigherEpoch(m, other *placement.Map) bool {
-	for index := range min(len(m.Partitions), len(other.Partitions)) {
-		if m.Partitions[index].Epoch > other.Partitions[index].Epoch {
-			return true
-		}
-	}
-	return false
 }
 
 // watchState applies the changes after revision. It returns when the state must be loaded again.

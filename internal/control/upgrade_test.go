@@ -23,7 +23,7 @@ func TestProcessOfAnotherClusterCannotWrite(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount)
 	access := c.access
-	access.getClusterID = func() string { return "other" }
+	access.getMap = func() *placement.Map { return &placement.Map{ClusterID: "other"} }
 	foreign, err := NewOperator(access)
 	require.NoError(t, err)
 	defer foreign.Close()

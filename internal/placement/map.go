@@ -126,6 +126,22 @@ func (m *Map) CountSlots() []int {
 	return counts
 }
 
+// ListHolders returns the nodes that hold a slot and are not removed. While all slots are with removed nodes, it returns those.
+func (m *Map) ListHolders() []Node {
+	var current, removed []Node
+	for index, slotCount := range m.CountSlots()[1:] {
+		if node := m.Nodes[index]; slotCount > 0 && node.State == StateRemoved {
+			removed = append(removed, node)
+		} else if slotCount > 0 {
+			current = append(current, node)
+		}
+	}
+	if len(current) == 0 {
+		return removed
+	}
+	return current
+}
+
 // CountJoiningSlots returns the number of joining slots in all partitions.
 func (m *Map) CountJoiningSlots() int {
 	count := 0
@@ -231,3 +247,9 @@ func (m *Map) validateAssignment(assignment *protocol.Assignment) error {
 
 // VersionsPerGeneration is the unit by which Map.Version increases when membership resumes after a restore.
 const VersionsPerGeneration = 1 << 24
+
+// GetGeneration returns a number that identifies the latest resume in the history of the map with mapVersion, or 0.
+func GetGeneration(mapVersion uint64) uint64 { return mapVersion / VersionsPerGeneration }
+
+// GetGeneration returns the generation of m.Version.
+func (m *Map) GetGeneration() uint64 { return GetGeneration(m.Version) }

@@ -3,8 +3,46 @@ package placement
 import (
 	"slices"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 )
+
+// IsExcludedBy reports whether m must be discarded in favor of other, whatever their versions. Before cluster version 4, a
+// rehearsal of a restore had the ID of the real cluster, so a map of an older format may be from another history. The upgrade
+// waits for every server in service, so such a map has no progress that the upgraded one lacks.
+func (m *Map) IsExcludedBy(other *Map) bool {
+	return m.ClusterVersion < format.Version4 && other.ClusterVersion >= format.Version4
+}
+
+// MergeMaps returns a copy of the later of two maps of one cluster, with the progress of the other. It prefers current if neither is later.
+func MergeMaps(offered, current *Map) *Map {
+	later, earlier := current, offered
+	if offered.isLaterThan(current) {
+		later, earlier = offered, current
+	}
+	merged := later.Clone()
+	if !earlier.IsExcludedBy(later) {
+		merged.MergeProgress(earlier)
+	}
+	return merged
+}
+
+// isLaterThan lets later epochs suffice within a generation, because an outdated control plane may have raised the version of other.
+func (m *Map) isLaterThan(other *Map) bool {
+	if m.IsExcludedBy(other) || other.IsExcludedBy(m) {
+		return other.IsExcludedBy(m)
+	}
+	return m.Version > other.Version || m.GetGeneration() == other.GetGeneration() && m.hasHigherEpoch(other) && !other.hasHigherEpoch(m)
+}
+
+func (m *Map) hasHigherEpoch(other *Map) bool {
+	for index := range min(len(m.Partitions), len(other.Partitions)) {
+		if m.Partitions[index].Epoch > other.Partitions[index].Epoch {
+			return true
+		}
+	}
+	return false
+}
 
 // MergeProgress adds to m the irreversible changes that only other has: its cluster version, added and removed
 // nodes, epochs, and finished joins. It takes only the first if the maps have different servers under one ID.

@@ -41,7 +41,7 @@ func (c *Cluster) AdvanceMap(m *placement.Map, liveness *Liveness, deadServerTim
 	down, full := liveness.UpdateNodeStates(m, deadServerTimeout), c.FindFullNodes()
 	// A server of an older generation may follow a control plane that has missed the restore, and assigns epochs too.
 	for index := range c.Nodes {
-		if n := &c.Nodes[index]; n.MapVersion/placement.VersionsPerGeneration < m.Version/placement.VersionsPerGeneration {
+		if n := &c.Nodes[index]; placement.GetGeneration(n.MapVersion) < m.GetGeneration() {
 			down[n.ID] = true
 		}
 	}

@@ -1,16 +1,15 @@
-// Package nodeid reserves the IDs of new nodes on the storage servers, so that copies of the control plane that reach
-// a common server do not give one ID to different nodes.
+// Package nodeid reserves the IDs of new nodes on the storage servers, so that two copies of the control plane, each of
+// which needs the grants of a majority, do not give one ID to different nodes.
 package nodeid
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/placement"
@@ -88,8 +87,8 @@ func (r *Registry) storeReservation(request reservation) reservation {
 }
 
 // ReserveRange returns the first of len(nodes) consecutive IDs that neither m nor a replying server has given to other nodes.
-// It needs no quorum, because new servers must be added however many are lost. Calls of exchange are concurrent.
-func ReserveRange(m *placement.Map, nodes []placement.Node, exchange func(node placement.Node, message []byte) ([]byte, error)) (protocol.NodeID, error) {
+// Every server of m that is not removed has granted them, except those in failures. Calls of exchange are concurrent.
+func ReserveRange(m *placement.Map, nodes []placement.Node, exchange func(node placement.Node, message []byte) ([]byte, error)) (_ protocol.NodeID, failures map[protocol.NodeID]error, _ error) {
 	names := sha256.New()
 	for _, node := range nodes {
 		fmt.Fprintf(names, "%q", node.Name)
@@ -97,30 +96,29 @@ func ReserveRange(m *placement.Map, nodes []placement.Node, exchange func(node p
 	lastUsed := protocol.NodeID(len(m.Nodes))
 	for range maxRoundCount {
 		request := reservation{lastUsed + 1, lastUsed + protocol.NodeID(len(nodes)), binary.LittleEndian.Uint64(names.Sum(nil))}
-		conflicts := make([]protocol.NodeID, len(m.Nodes))
-		var exchanges errgroup.Group
+		payloads, errs := make([][]byte, len(m.Nodes)), make([]error, len(m.Nodes))
+		var exchanges sync.WaitGroup
 		for index, node := range m.Nodes {
-			if node.State == placement.StateRemoved {
-				continue
+			if node.State != placement.StateRemoved {
+				exchanges.Go(func() { payloads[index], errs[index] = exchange(node, encodeRequest(request)) })
 			}
-			exchanges.Go(func() error {
-				payload, err := exchange(node, encodeRequest(request))
-				if err != nil {
-					return nil
-				}
-				if stored, nodeCount := decodeMessage(wire.MessageReserveNodeIDsReply, payload); nodeCount > len(m.Nodes) {
-					return fmt.Errorf("the control plane is outdated: its map has %d nodes, and that of server %q has %d", len(m.Nodes), node.Name, nodeCount)
-				} else if stored != request {
-					conflicts[index] = stored.last
-				}
-				return nil
-			})
 		}
-		if err := exchanges.Wait(); err != nil {
-			return 0, err
-		} else if lastUsed = slices.Max(conflicts); lastUsed < request.first {
-			return request.first, nil
+		exchanges.Wait()
+		failures = map[protocol.NodeID]error{}
+		for index, node := range m.Nodes {
+			stored, nodeCount := decodeMessage(wire.MessageReserveNodeIDsReply, payloads[index])
+			if nodeCount > len(m.Nodes) {
+				return 0, nil, fmt.Errorf("the control plane is outdated: its map has %d nodes, and that of server %q has %d", len(m.Nodes), node.Name, nodeCount)
+			} else if stored != request {
+				failures[node.ID] = cmp.Or(errs[index], errNotStored)
+				lastUsed = max(lastUsed, stored.last)
+			}
+		}
+		if lastUsed < request.first {
+			return request.first, failures, nil
 		}
 	}
-	return 0, fmt.Errorf("another control plane is reserving node IDs, up to node_id=%d", lastUsed)
+	return 0, nil, fmt.Errorf("another control plane is reserving node IDs, up to node_id=%d", lastUsed)
 }
+
+var errNotStored = errors.New("the server cannot store the reservation")

@@ -25,6 +25,9 @@ const (
 	// Package control/nodeid encodes these two, which need version 3.
 	MessageReserveNodeIDs
 	MessageReserveNodeIDsReply
+	// These two need version 4.
+	MessageMapStatus
+	MessageMapStatusReply
 )
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.
