@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -41,15 +40,6 @@ func startLoad(t *testing.T, cluster *devclustertest.Cluster) {
 				client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: aws.String("missing")})
 			}
 		})
-	}
-}
-
-func injectFault(t *testing.T, cluster *devclustertest.Cluster, settings fault.Settings, names ...string) {
-	for _, name := range names {
-		process := cluster.GetProcess(name)
-		path, _ := process.LookupFlag("--fault-file")
-		require.NoError(t, fault.WriteSettings(path, settings))
-		require.NoError(t, syscall.Kill(process.PID, syscall.SIGUSR1))
 	}
 }
 
@@ -97,12 +87,12 @@ func TestDashboardAndAlerts(t *testing.T) {
 	prometheus.waitForSilence()
 
 	t.Log("slow servers, then a failing disk")
-	injectFault(t, cluster, fault.Settings{ReplyDelayMilliseconds: 600}, servers...)
+	cluster.SetFaults(fault.Settings{ReplyDelayMilliseconds: 600}, servers...)
 	prometheus.waitForAlerts("SlowReads")
-	injectFault(t, cluster, fault.Settings{}, servers...)
-	injectFault(t, cluster, fault.Settings{SyncError: true}, servers[0])
+	cluster.SetFaults(fault.Settings{}, servers...)
+	cluster.SetFaults(fault.Settings{SyncError: true}, servers[0])
 	prometheus.waitForAlerts("DiskWriteErrors", "ServersNotWorking")
-	injectFault(t, cluster, fault.Settings{}, servers[0])
+	cluster.SetFaults(fault.Settings{}, servers[0])
 
 	t.Log("1, 3 and 5 servers down")
 	cluster.Kill(servers[0])

@@ -1,6 +1,6 @@
 # Open bugs without a script
 
-`test/knownissues` has no expected-failure test for these. Each row says how the bug is known, and what was tried to show it on real processes.
+These bugs have no expected-failure test. Each row says how the bug is known, and what was tried to show it on real processes.
 
 | Bug | Evidence | Attempt to show it |
 |---|---|---|

@@ -8,7 +8,7 @@ The budget is about 5 cores, or 3.8 µs per pair, with no added wait when idle. 
 
 ## Method
 
-`go run ./internal/rpc/benchmark -writes 0 -rate RATE` starts 2 client processes (GOMAXPROCS 4, 2,000 goroutines each,
+The benchmark has since been deleted. At commit ba600c4, `go run ./internal/rpc/benchmark -writes 0 -rate RATE` starts 2 client processes (GOMAXPROCS 4, 2,000 goroutines each,
 Poisson arrivals) and 14 server processes (GOMAXPROCS 2). Payloads are 100 to 300 bytes, and 15% are 2.5 KiB. Latency
 runs from an operation's scheduled arrival to its last reply. CPU covers all processes except the arrival threads.
 

@@ -66,13 +66,7 @@ func testQueuedLastPieceIsShedWithoutEffect(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p := newCachingProxy(cluster, 0)
 	defer limitLinks(cluster, 0)
-	body, err := putBeforeFullConnections(t, p, cluster)
-	// If the first piece takes over 1 s, the last one is empty and succeeds.
-	if err == nil {
-		limitLinks(cluster, 0)
-		checkContent(t, p, "b/layer", body, func(int) {})
-		return
-	}
+	_, err := putBeforeFullConnections(t, p, cluster)
 	require.ErrorIs(t, err, object.ErrOverloaded)
 	_, err = p.Get(object.GetRequest{Key: "b/layer", MetadataOnly: true})
 	require.ErrorIs(t, err, object.ErrNotFound)

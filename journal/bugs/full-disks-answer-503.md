@@ -27,4 +27,4 @@ other servers refuse, and becomes garbage again.
 Refusing fragments until compaction had restored three quarters of the headroom did not help either: every PUT got 503 in two runs.
 Reserving space on all servers before any of them writes would remove the cause, at the cost of a round trip. That was not built.
 
-**Test.** `issue_refused_puts_keep_disks_full.py` in `test/knownissues` is an expected failure.
+**Test.** `TestKnownIssueRefusedPutsKeepDisksFull` in `test/knownissues` is an expected failure.

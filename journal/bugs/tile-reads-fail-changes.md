@@ -22,6 +22,6 @@ A first version started it at any fragment that took 3 s. That would have thrott
 
 **Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 19 to 29 in each later 10 s.
 
-**Open.** That drain is an outage after a burst (`issue_refusals_outlast_a_burst.py`). Ending it takes a window before the first timeout, or servers that drop queued replies after their deadline. Neither was tried.
+**Open.** That drain is an outage after a burst (`TestKnownIssueRefusalsOutlastABurst`). Ending it takes a window before the first timeout, or servers that drop queued replies after their deadline. Neither was tried.
 
 **Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`.

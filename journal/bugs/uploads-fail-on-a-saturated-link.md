@@ -69,7 +69,7 @@ Without that rule, one of four runs had a refusal, one took 82 s and one did not
 **Cost:** A last piece that would have landed in the fifth second is refused. So is one whose servers have just become silent, with `SlowDown` instead of `ServiceUnavailable`.
 
 **Remains:** Below 6 Mbit/s one piece takes over 5 s, in which no server acknowledges anything, so the proxy cannot tell the link from an outage. Shorter pieces would only lower that rate,
-and were not tried. The expected failure is `issue_piece_outlasts_the_deadline.py`.
+and were not tried. The expected failure is `TestKnownIssuePieceOutlastsTheDeadline`.
 
 **Tests:** `TestEmptyLastPiecePassesOtherPieces`, `TestQueuedLastPieceIsShedWithoutEffect`.
 

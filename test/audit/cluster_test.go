@@ -42,7 +42,7 @@ const (
 	// uncachedProxy runs without a cache, so each of its GETs decodes fragments.
 	uncachedProxy = 1
 	waitTimeout   = 3 * time.Minute
-	// signalDelay lets a process apply a signal, which it does not acknowledge.
+	// signalDelay is the minimum duration of the start of a fault, in which the requests in flight meet it.
 	signalDelay = 100 * time.Millisecond
 	// dialBackoff is the documented time for which a server that refused a connection counts as unreachable.
 	dialBackoff = 50 * time.Millisecond
@@ -113,9 +113,7 @@ func (c *cluster) logEvent(format string, arguments ...any) {
 }
 
 func (c *cluster) sendSignal(signal syscall.Signal, names ...string) {
-	for _, name := range names {
-		require.NoError(c.t, c.GetProcess(name).SignalGroup(signal))
-	}
+	c.SendSignal(signal, names...)
 	time.Sleep(signalDelay)
 }
 
@@ -123,11 +121,9 @@ func (c *cluster) setFaults(settings fault.Settings, names ...string) {
 	encoded, err := json.Marshal(settings)
 	require.NoError(c.t, err)
 	c.logEvent("faults %s on %v", encoded, names)
-	for _, name := range names {
-		path, _ := c.GetProcess(name).LookupFlag("--fault-file")
-		require.NoError(c.t, fault.WriteSettings(path, settings))
-	}
-	c.sendSignal(syscall.SIGUSR1, names...)
+	minimumDelay := time.After(signalDelay)
+	c.SetFaults(settings, names...)
+	<-minimumDelay
 }
 
 // replaceDisks gives killed servers the directories that copyDisks saved in backup, or with an

@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/base/fault"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
@@ -112,25 +111,10 @@ func (h *harness) getServers(key string, slots ...int) (names []string) {
 	return names
 }
 
-func (h *harness) setFaults(settings fault.Settings, names ...string) {
-	for _, name := range names {
-		path, _ := h.GetProcess(name).LookupFlag("--fault-file")
-		require.NoError(h.t, fault.WriteSettings(path, settings))
-	}
-	h.sendSignal(syscall.SIGUSR1, names...)
-	time.Sleep(200 * time.Millisecond) // A process does not acknowledge the signal.
-}
-
-func (h *harness) sendSignal(signal syscall.Signal, names ...string) {
-	for _, name := range names {
-		require.NoError(h.t, h.GetProcess(name).SignalGroup(signal))
-	}
-}
-
 // pauseServers stops processes until the returned function is called, or the test ends.
 func (h *harness) pauseServers(names ...string) (resume func()) {
-	h.sendSignal(syscall.SIGSTOP, names...)
-	resume = func() { h.sendSignal(syscall.SIGCONT, names...); names = nil }
+	h.SendSignal(syscall.SIGSTOP, names...)
+	resume = func() { h.SendSignal(syscall.SIGCONT, names...); names = nil }
 	h.t.Cleanup(resume)
 	return resume
 }

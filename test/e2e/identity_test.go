@@ -199,7 +199,7 @@ func TestNewerBootFencesAResumedServer(t *testing.T) {
 	h := startSmallHarness(t, 14)
 	all, originals := formatServerNames(0, 14), formatServerNames(0, 5)
 	resume := h.writeThroughCopies(originals, keyCount)
-	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 100}, all[5:]...)
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 100}, all[5:]...)
 	resume()
 
 	// Five fragments of each object are lost with the copies, so a refusal is correct.

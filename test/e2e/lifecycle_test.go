@@ -96,8 +96,8 @@ func (h *harness) requireKeysAfterPass(servers, expected []string) {
 
 func TestExpiryFollowsTheServersClocksWithFourServersDown(t *testing.T) {
 	h, servers := startHarness(t), formatServerNames(0, 14)
-	h.setFaults(fault.Settings{ClockSkewMilliseconds: -400 * day.Milliseconds()}, "proxy-0", "storage-0")
-	h.setFaults(fault.Settings{ClockSkewMilliseconds: 400 * day.Milliseconds()}, "storage-1")
+	h.SetFaults(fault.Settings{ClockSkewMilliseconds: -400 * day.Milliseconds()}, "proxy-0", "storage-0")
+	h.SetFaults(fault.Settings{ClockSkewMilliseconds: 400 * day.Milliseconds()}, "storage-1")
 	aged, kept := h.putTagged("aged/", 60, ""), h.putTagged("kept/", 10, "state=fresh")
 	h.putTagged("stale/", 60, "state=stale")
 	h.waitUntilSettled(servers...)
@@ -105,7 +105,7 @@ func TestExpiryFollowsTheServersClocksWithFourServersDown(t *testing.T) {
 	require.EqualValues(t, 60, h.sumMetric("lifecycle_expired_objects_total", servers...))
 
 	h.Kill(servers[:4]...)
-	h.setFaults(fault.Settings{ClockSkewMilliseconds: 3 * day.Milliseconds()}, servers[4:]...)
+	h.SetFaults(fault.Settings{ClockSkewMilliseconds: 3 * day.Milliseconds()}, servers[4:]...)
 	kept = append(kept, h.putTagged("aged/", 10, "")...)
 	_, err := h.clients[0].CopyObject(t.Context(), &s3.CopyObjectInput{
 		Bucket: aws.String(bucket), Key: &aged[10], CopySource: aws.String(bucket + "/" + aged[10]), MetadataDirective: types.MetadataDirectiveReplace,
@@ -123,7 +123,7 @@ func TestExpiryFollowsTheServersClocksWithFourServersDown(t *testing.T) {
 func TestExpiryKeepsOverwrittenAndRetaggedObjects(t *testing.T) {
 	const writerCount, minRaceCount = 48, 30
 	h, servers := startHarness(t), formatServerNames(0, 14)
-	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 20}, servers...)
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 20}, servers...)
 	var saved sync.Map
 	var writers errgroup.Group
 	finished := make(chan struct{})
@@ -163,7 +163,7 @@ func TestExpiryKeepsOverwrittenAndRetaggedObjects(t *testing.T) {
 		}
 	}
 	require.NoError(t, stopWriters())
-	h.setFaults(fault.Settings{}, servers...)
+	h.SetFaults(fault.Settings{}, servers...)
 	for key := range saved.Range {
 		h.requireObject(key.(string), []byte("tile"), "")
 	}

@@ -22,7 +22,7 @@ func TestLaggingServersWithUnfinishedFragmentsDoNotFailReads(t *testing.T) {
 		h.requireObject(key, first, "")
 	}
 
-	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 60_000}, h.getServers(key, 0, 1, 2)...)
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 60_000}, h.getServers(key, 0, 1, 2)...)
 	for seed := range byte(20) {
 		h.requireObject(key, first, "")
 		first = generateBody(10+seed, len(first))
@@ -44,13 +44,13 @@ func TestMetadataNewerThanUnfinishedDataSelectsTheDurableVersion(t *testing.T) {
 	h.requireObject(key, first, "state=before")
 
 	missing := h.getServers(key, 0, 5)
-	h.setFaults(fault.Settings{BlockInbound: []string{fault.AllPeers}}, missing...)
+	h.SetFaults(fault.Settings{BlockInbound: []string{fault.AllPeers}}, missing...)
 	h.putTag(1, key, "after")
-	h.setFaults(fault.Settings{}, missing...)
+	h.SetFaults(fault.Settings{}, missing...)
 	h.requireObject(key, first, "state=after")
 
 	// The tags of the old version are now newer than the clock of the proxy that overwrites it.
-	h.setFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
+	h.SetFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
 	h.putTag(1, key, "future")
 	h.requireObject(key, first, "state=future")
 	second := generateBody(3, len(first))
@@ -61,7 +61,7 @@ func TestMetadataNewerThanUnfinishedDataSelectsTheDurableVersion(t *testing.T) {
 func TestOperationsAfterAWriteFromTheFutureAreVisible(t *testing.T) {
 	h := startHarnessWithCache(t)
 	const key = "skewed"
-	h.setFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
+	h.SetFaults(fault.Settings{ClockSkewMilliseconds: 300_000}, "proxy-1")
 	require.NoError(t, h.tryPut(1, key, generateBody(1, 5000)))
 	h.putTag(1, key, "future")
 	h.requireObject(key, generateBody(1, 5000), "state=future")

@@ -163,13 +163,13 @@ func TestRepairWaitsForSpace(t *testing.T) {
 	h.waitUntilSettled(formatServerNames(0, 14)...)
 	catalogLogBytes := h.getStorageStatus(t, full).LiveBytes
 	require.Positive(t, catalogLogBytes)
-	h.setFaults(fault.Settings{DiskFull: true}, full)
+	h.SetFaults(fault.Settings{DiskFull: true}, full)
 	h.putRound(1)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.NotEmpty(t, h.getStorageStatus(t, "storage-1").Repair.ObjectsByFragments)
 	}, waitTimeout, 100*time.Millisecond)
 	require.Equal(t, catalogLogBytes, h.getStorageStatus(t, full).LiveBytes)
-	h.setFaults(fault.Settings{}, full)
+	h.SetFaults(fault.Settings{}, full)
 	h.waitUntilSettled(formatServerNames(0, 14)...)
 	h.Kill(formatServerNames(1, 4)...)
 	h.requireRound(1)

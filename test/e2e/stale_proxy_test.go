@@ -59,21 +59,21 @@ func (h *harness) readMapVersion(name string) uint64 {
 func TestResumedProxyLooksAtTheLogBeforeItAcceptsAKey(t *testing.T) {
 	h := startHarness(t)
 	revoked := h.createKey()
-	h.sendSignal(syscall.SIGSTOP, "proxy-1")
+	h.SendSignal(syscall.SIGSTOP, "proxy-1")
 	h.RunCommand("key", "revoke", revoked.ID)
 	h.Kill(append(h.getServers("any", 0, 1, 2, 3, 4), "control-0")...)
-	h.sendSignal(syscall.SIGCONT, "proxy-1")
+	h.SendSignal(syscall.SIGCONT, "proxy-1")
 	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
 }
 
 func TestProxyAcceptsNoRevokedKeyWhileItsProbesTimeOut(t *testing.T) {
 	h := startHarness(t)
 	revoked, valid := h.createKey(), h.createKey()
-	h.sendSignal(syscall.SIGSTOP, "proxy-1")
+	h.SendSignal(syscall.SIGSTOP, "proxy-1")
 	h.RunCommand("key", "revoke", revoked.ID)
 	h.Kill("control-0")
 	resume := h.pauseServers(h.getServers("any", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)...)
-	h.sendSignal(syscall.SIGCONT, "proxy-1")
+	h.SendSignal(syscall.SIGCONT, "proxy-1")
 	require.Equal(t, http.StatusServiceUnavailable, h.headBucket(1, revoked))
 	resume()
 	require.Eventually(t, func() bool { return h.headBucket(1, valid) == http.StatusOK }, waitTimeout, 50*time.Millisecond)
@@ -83,7 +83,7 @@ func TestProxyAcceptsNoRevokedKeyWhileItsProbesTimeOut(t *testing.T) {
 func TestWritesContinueWithLaggingServersAndNoControlPlane(t *testing.T) {
 	h := startHarness(t)
 	h.putObject("tile", []byte("old"))
-	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 800}, h.getServers("tile", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)...)
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 800}, h.getServers("tile", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)...)
 	h.Kill("control-0")
 	for deadline := time.Now().Add(3 * timeout.CatalogLease); time.Now().Before(deadline); {
 		h.putObject("tile", []byte("new"))

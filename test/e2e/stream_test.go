@@ -117,7 +117,7 @@ func TestInterruptedUploadChangesNothing(t *testing.T) {
 // Replies that come after their operation has ended must not touch a buffer that another uses.
 func TestLateRepliesDoNotCorruptOtherObjects(t *testing.T) {
 	h := startHarness(t)
-	h.setFaults(fault.Settings{ReplyDelayMilliseconds: 150}, "storage-0", "storage-5")
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 150}, "storage-0", "storage-5")
 	store := h.newProxy(100_000)
 	var group sync.WaitGroup
 	for worker, size := range []int{100, 30_000, 30_001, 600_000, 2 << 20, 2<<20 + 1, 6 << 20} {

@@ -30,18 +30,18 @@ func (h *harness) requireDegraded(condition health.Condition) {
 
 func TestServersThatRespondWithoutWorkingAreNotHealthy(t *testing.T) {
 	h := startHarness(t, 14)
-	h.setFaults(fault.Settings{SyncError: true}, formatNames(0, 3)...)
+	h.SetFaults(fault.Settings{SyncError: true}, formatNames(0, 3)...)
 	h.requireDegraded(health.ConditionFailing)
-	h.setFaults(fault.Settings{DiskFull: true}, formatNames(0, 3)...)
+	h.SetFaults(fault.Settings{DiskFull: true}, formatNames(0, 3)...)
 	h.requireDegraded(health.ConditionFull)
-	h.setFaults(fault.Settings{BlockInbound: []string{"proxy-0"}}, formatNames(0, 3)...)
+	h.SetFaults(fault.Settings{BlockInbound: []string{"proxy-0"}}, formatNames(0, 3)...)
 	h.getStatus() // The servers report their last failed write once more.
 	h.requireDegraded(health.ConditionUnreachable)
-	h.setFaults(fault.Settings{}, formatNames(0, 3)...)
+	h.SetFaults(fault.Settings{}, formatNames(0, 3)...)
 	h.waitForState(health.StateOK)
 
 	require.NoError(t, admin.CheckReady(t.Context(), h.GetAdminAddress("proxy-0")))
-	h.setFaults(fault.Settings{BlockOutbound: []string{fault.AllPeers}}, "proxy-0")
+	h.SetFaults(fault.Settings{BlockOutbound: []string{fault.AllPeers}}, "proxy-0")
 	assert.ErrorContains(t, admin.CheckReady(t.Context(), h.GetAdminAddress("proxy-0")), "0 of 14 answered")
 
 	h.restartWithOtherPort("storage-0", "--listen")
@@ -68,7 +68,7 @@ func TestVotersThatHaveNotRebuiltAreNotHealthy(t *testing.T) {
 func TestReplacementFollowsTheDiskAndNotTheAdminPort(t *testing.T) {
 	h := startHarness(t, 15)
 	h.restartWithOtherPort("storage-1", "--admin-address")
-	h.setFaults(fault.Settings{SyncError: true}, "storage-0")
+	h.SetFaults(fault.Settings{SyncError: true}, "storage-0")
 	require.ErrorContains(t, h.tryCommand("node", "safe-to-destroy", "storage-0"), "storage-0 is active")
 	h.RunCommand("node", "dead-timeout", "2s")
 	h.waitUntil("a dead server", func() bool {
@@ -206,7 +206,7 @@ func TestObjectsWithAWholeCopyAreNotListedAsUnreadable(t *testing.T) {
 func TestListUnreadableWorksBesideAReplacedServerWhoseDiskFails(t *testing.T) {
 	h := startHarness(t, 15)
 	h.RunCommand("repair", "throttle", "1")
-	h.setFaults(fault.Settings{SyncError: true}, "storage-0")
+	h.SetFaults(fault.Settings{SyncError: true}, "storage-0")
 	h.requireDegraded(health.ConditionFailing)
 	h.RunCommand("node", "replace", "storage-0")
 	h.waitUntil("a new holder lacks fragments", func() bool { return h.getStatus().NodesByCondition[health.ConditionRebuilding] > 0 })

@@ -19,7 +19,7 @@ func TestAcceptLossKeepsTheObjectsOfDisksThatFailWrites(t *testing.T) {
 	checkArguments := append([]string{"node", "safe-to-destroy"}, names...)
 
 	h.RunCommand("repair", "throttle", "1KiB")
-	h.setFaults(fault.Settings{SyncError: true}, names...)
+	h.SetFaults(fault.Settings{SyncError: true}, names...)
 	require.ErrorContains(t, h.tryCommand(append([]string{"node", "replace", "--wait"}, names...)...), "accept-loss")
 	require.ErrorContains(t, h.tryCommand("repair", "accept-loss"),
 		fmt.Sprintf("need the fragments of removed servers. Keep those running until `ecstore %s` succeeds", strings.Join(checkArguments, " ")))
@@ -36,7 +36,7 @@ func TestAcceptLossKeepsTheObjectsOfDisksThatFailWrites(t *testing.T) {
 func TestRemovedServersStartAgainOnDisksThatFailWrites(t *testing.T) {
 	h := startHarness(t, 19)
 	names := h.putLargeObjectsAndSelectHolders()
-	h.setFaults(fault.Settings{SyncError: true}, names...)
+	h.SetFaults(fault.Settings{SyncError: true}, names...)
 	h.Kill(names...)
 	h.RunCommand(append([]string{"node", "replace"}, names...)...)
 	require.Error(t, h.tryCommand(append([]string{"node", "safe-to-destroy"}, names...)...))
@@ -53,7 +53,7 @@ func TestAcceptLossRefusesToDiscardTheKeysOfFailingServers(t *testing.T) {
 	h := startHarness(t, 19)
 	holders := h.listHolders("0")
 	failing, wiped := holders[:5], holders[5:]
-	h.setFaults(fault.Settings{SyncError: true}, failing...)
+	h.SetFaults(fault.Settings{SyncError: true}, failing...)
 	h.Kill(failing...)
 	h.RunCommand(append([]string{"node", "replace"}, failing...)...)
 	h.Kill(wiped...)

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
-	"ecstore/internal/base/fault"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/testutil/testport"
@@ -152,23 +150,6 @@ func (h *harness) wipeServers(names ...string) {
 	h.Kill(names...)
 	h.removeDirectories(names...)
 	h.Restart(names...)
-}
-
-// setFaults returns once the processes have applied settings.
-func (h *harness) setFaults(settings fault.Settings, names ...string) {
-	for _, name := range names {
-		process := h.GetProcess(name)
-		countReloads := func() int {
-			log, err := os.ReadFile(process.GetLogPath())
-			require.NoError(h.t, err)
-			return bytes.Count(log, []byte("fault settings applied"))
-		}
-		previousCount := countReloads()
-		path, _ := process.LookupFlag("--fault-file")
-		require.NoError(h.t, fault.WriteSettings(path, settings))
-		require.NoError(h.t, process.SignalGroup(syscall.SIGUSR1))
-		require.Eventually(h.t, func() bool { return countReloads() > previousCount }, waitTimeout, 10*time.Millisecond)
-	}
 }
 
 // restartWithOtherPort changes the port in one of the server's flags.

@@ -98,10 +98,10 @@ func (h *harness) checkAddressChange() {
 func (h *harness) checkCancelledDrain() {
 	t, slotCount, others := h.t, h.listNodes()[0].Slots, formatNames(1, 15)
 	require.ErrorContains(t, h.tryCommand("node", "cancel-drain", "storage-0"), "is active, not draining")
-	h.setFaults(fault.Settings{DiskFull: true}, others...)
+	h.SetFaults(fault.Settings{DiskFull: true}, others...)
 	require.ErrorContains(t, h.tryCommand("node", "drain", "storage-0", "--wait"), fmt.Sprintf("no active server can take the %d slots", slotCount))
 	h.RunCommand("node", "cancel-drain", "storage-0")
-	h.setFaults(fault.Settings{}, others...)
+	h.SetFaults(fault.Settings{}, others...)
 	h.waitForState(health.StateOK)
 	node := h.listNodes()[0]
 	require.Equal(t, placement.StateActive, node.State)

@@ -34,8 +34,8 @@ type serverFault struct {
 
 func injectFault(settings fault.Settings) func(*harness, string) func() {
 	return func(h *harness, name string) func() {
-		h.setFaults(settings, name)
-		return func() { h.setFaults(fault.Settings{}, name) }
+		h.SetFaults(settings, name)
+		return func() { h.SetFaults(fault.Settings{}, name) }
 	}
 }
 

@@ -1,3 +1,3 @@
-// Package knownissues has an expected-failure test for each known issue of the README. Each is a Python
-// script in testdata that shows its bug on the processes of an `ecstore dev` cluster.
+// Package knownissues has the expected-failure tests that need real processes and the permission to mount a file
+// system. The other known issues have their tests in the packages that they concern.
 package knownissues

@@ -30,6 +30,8 @@ type Cluster struct {
 	// Nodes[i] has the ID i+1.
 	Nodes  []*Node
 	Client *rpc.Client
+	// ClientFaults applies to Client.
+	ClientFaults *fault.Injector
 	// WallClock, once set, replaces the wall clocks of all servers.
 	WallClock atomic.Pointer[func() time.Time]
 
@@ -76,7 +78,8 @@ func StartHosts(t testing.TB, nodeCount, disksPerHost, partitionCount int) *Clus
 		node.Start(protocol.ReplicaVoter)
 		t.Cleanup(node.Stop)
 	}
-	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials, Dial: c.network.GetDialFunc()})
+	c.ClientFaults = fault.NewInjector(fault.Settings{})
+	c.Client = rpc.NewClient(rpc.ClientConfig{Name: "test", Credentials: c.credentials, Faults: c.ClientFaults, Dial: c.network.GetDialFunc()})
 	t.Cleanup(c.Client.Close)
 	return c
 }

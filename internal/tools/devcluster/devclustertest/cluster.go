@@ -182,6 +182,14 @@ func (c *Cluster) Restart(names ...string) {
 	}
 }
 
+// WaitUntil polls condition on the calling goroutine, so condition may fail the test.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(c.t, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
 // GetAdminAddress returns the HOST:PORT of the admin server of the named process.
 func (c *Cluster) GetAdminAddress(name string) string {
 	address, _ := c.GetProcess(name).LookupFlag("--admin-address")
