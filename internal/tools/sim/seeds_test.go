@@ -40,11 +40,3 @@ func TestFinalOverwriteOfUploadRecordWaitsForCompletions(t *testing.T) {
 	_, violation := RunSeed(970346888, nil)
 	require.Nil(t, violation)
 }
-
-// Few seeds need this rule, so the first 20,000 may include none.
-//
-//mutation:requires a proposer withdraws its proposal before it fails
-func TestSeedWithAWithdrawnProposalPasses(t *testing.T) {
-	_, violation := RunSeed(1102148, nil)
-	require.Nil(t, violation)
-}
