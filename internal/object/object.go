@@ -50,6 +50,8 @@ type Info struct {
 	// Headers and Tags are the two metadata registers.
 	Headers string
 	Tags    string
+	// StoredTime is when a request last stored the object. It is zero if the date in Headers says that, and in a listing.
+	StoredTime time.Time
 }
 
 // GetRequest asks for the current version of Key.
@@ -183,6 +185,7 @@ type MetadataRequest struct {
 	ComputeHeaders func(current Info) (string, error)
 	AdvanceDate    func(headers string, date time.Time) string
 	IsAmendment    bool
+	KeepsAge       bool
 	Tags           *string
 	// Annex, if not empty, follows AnnexSeparator in Info.Headers until another replaces it. A Store that cannot keep
 	// it ignores it, so the result of ComputeHeaders must have the same information.

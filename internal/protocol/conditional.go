@@ -512,6 +512,7 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(version, latest))
 	}
+	proposal.State.recordStoredTime(&w.origin, c.wallNanos)
 	return proposal
 }
 

@@ -40,6 +40,10 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	if writer := id.Metadata[RegisterDate].writer; writer != 0 {
 		input = binary.LittleEndian.AppendUint64(input, writer)
 	}
+	if storedNanos := id.getStoredNanos(); storedNanos != 0 {
+		// The odd length tells the stored time from the other optional words.
+		input = append(binary.LittleEndian.AppendUint64(input, storedNanos), 0)
+	}
 	return siphash.Hash(k[0], k[1], input)
 }
 

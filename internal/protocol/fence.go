@@ -75,7 +75,7 @@ func (f fence) refusesVersion(id *StateID) bool {
 // header timestamp, such as that of a retried completion. A tombstone has only inherited its header timestamp.
 func (f fence) refusesState(state *State) bool {
 	id := &state.ID
-	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasAnnex() && !id.hasDate() &&
+	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasAnnex() && (!id.hasDate() || id.hasRetryDate()) &&
 		(!state.IsLive() || id.GetLatestTime().Compare(f.cutoff) < 0)
 }
 

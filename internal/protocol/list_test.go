@@ -67,7 +67,7 @@ func TestListRoundMerge(t *testing.T) {
 			groups: []listedGroup{{count: 4, records: older}, {count: 1, records: newer}}, expected: map[string]int64{"k": 2},
 		},
 		"lagging voters do not hide a date": {
-			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [...]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
 			expected: map[string]int64{"k": 11},
 		},
 		"lagging voters do not hide an annex": {

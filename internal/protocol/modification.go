@@ -18,6 +18,8 @@ type Modification struct {
 	Time time.Time
 	// AmbiguousSeconds counts the seconds, from that of Time on, that an older version may have reported.
 	AmbiguousSeconds uint8
+	// StoredTime is StateID.GetStoredTime, which a reader adds. The dates before its second are ambiguous too.
+	StoredTime time.Time
 }
 
 // alwaysAmbiguous is the value of AmbiguousSeconds that stands for any number of seconds.
@@ -36,7 +38,7 @@ func (m Modification) getUnambiguousSecond() int64 {
 // MayBeModifiedSince reports whether a client that was sent date can have another version. By RFC 9110
 // section 8.8.2.2, a date identifies a version only if no other has that second.
 func (m Modification) MayBeModifiedSince(date time.Time) bool {
-	return date.Unix() < m.getUnambiguousSecond()
+	return date.Unix() < max(m.getUnambiguousSecond(), m.StoredTime.Unix())
 }
 
 // AdvanceWithinSecond returns m after a header update whose own time is not known to be reportable.
@@ -52,7 +54,8 @@ func (m Modification) AdvanceTo(date time.Time) Modification {
 	if date.Unix() <= m.Time.Unix() {
 		return m
 	}
-	return Modification{date, uint8(min(max(m.getUnambiguousSecond()-date.Unix(), 0), alwaysAmbiguous))}
+	m.Time, m.AmbiguousSeconds = date, uint8(min(max(m.getUnambiguousSecond()-date.Unix(), 0), alwaysAmbiguous))
+	return m
 }
 
 // reportUnfinished lists the fragments, other than those of the request, whose version can still
@@ -86,15 +89,21 @@ func (v *votes) recordHeaderTime(reply *Reply) {
 // GetLatestTime returns the latest time that clients may have been told for the key. Unlike the data timestamp,
 // it is not earlier than the write of a conditional version.
 func (id *StateID) GetLatestTime() DataTimestamp {
-	return id.Version.Timestamp.Max(DataTimestamp{id.Metadata[RegisterHeaders].metadataNanos})
+	return id.Version.Timestamp.Max(DataTimestamp{max(id.Metadata[RegisterHeaders].metadataNanos, id.getStoredNanos())})
 }
 
 // inheritHeaderTime makes a tombstone keep a later time of the state that it has replaced. A delete lands
 // nothing, so neither it nor a concurrent header update need have seen the other. The inherited
 // timestamp spreads like that of an unfinished update.
 func (s *State) inheritHeaderTime(replaced *StateID) {
-	if !s.IsLive() && replaced.GetLatestTime().Compare(s.ID.GetLatestTime()) > 0 {
-		s.ID.Metadata[RegisterHeaders] = replaced.Metadata[RegisterHeaders]
+	if s.IsLive() {
+		return
+	}
+	latest := s.ID.GetLatestTime()
+	for _, register := range [...]Register{RegisterHeaders, RegisterStoredTime} {
+		if replaced.Metadata[register].metadataNanos > latest.dataNanos {
+			s.ID.Metadata[register] = replaced.Metadata[register]
+		}
 	}
 }
 
@@ -140,11 +149,15 @@ func (w *Write) getModification(position VersionPosition) (_ Modification, rank 
 		date, highest = attempt.minDateNanos, max(highest, attempt.minDateNanos)
 	}
 	if w.options.Position != nil && !mutation.IsDisabled("a completion that lands long after its date is ambiguous") {
-		// A conditional write that has seen this landing is dated before that time.
-		highest = max(highest, w.getTime()-min(w.getTime(), uint64(maxPositionLead)+second))
+		highest = max(highest, w.getConditionalDateBound())
 	}
 	modification := buildModification(date, timestamp, highest)
 	return modification, 2*uint64(modification.AmbiguousSeconds) + rank
+}
+
+// getConditionalDateBound returns a time that no conditional write which has seen the landing of w is dated after.
+func (w *Write) getConditionalDateBound() uint64 {
+	return w.getTime() - min(w.getTime(), uint64(maxPositionLead+time.Second))
 }
 
 // buildModification dates a version with timestamp. No older version has reported a time after highest.
@@ -215,5 +228,6 @@ func (u *Update) observeCommitReply(slot Slot, tag Tag, reply *Reply) {
 // of it, by a second Update that amends it. They may if every write that commits later
 // has seen the update, which is so when 10 servers stored it before any fragment of that write.
 func (u *Update) GetReportableTime() (_ time.Time, isReportable bool) {
-	return time.Unix(0, int64(min(u.state.ID.Metadata[RegisterHeaders].metadataNanos, u.getTime()))), !u.isOverlapped
+	// Later writes exceed the times in the state. An amendment has the time of the update only as its stored time.
+	return time.Unix(0, int64(u.getTime())), !u.isOverlapped && u.state.ID.GetLatestTime().dataNanos >= u.getTime()
 }

@@ -10,7 +10,7 @@ import (
 
 // The attempts to complete a multipart upload agree on one publication by a claim in its record. An unconditional one
 // names a version with its VersionPosition, and every attempt in it commits that same version, which cannot undo anything
-// that followed an earlier attempt. See docs/design/protocol.md.
+// that followed an earlier attempt. See docs/design/multipart.md.
 
 // MaxRewindCount lets one upload or completion outlast a restart of each of its servers in turn, and give up the slow ones.
 const MaxRewindCount = SlotCount + MaxUnavailableSlots
@@ -233,34 +233,7 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 		return options, nil
 	}
 	c.hasJoinedPosition = true
-	c.dateRetry(a, now.WallNanos)
-	if !a.date.IsZero() && !mutation.IsDisabled("a retry reserves its date before it reads the key") {
-		if err = storeReservation(c.Executor, c.Key, buildWriteReservation(claim.getVersion(), a.date.dataNanos)); err != nil {
-			return options, err
-		}
-	}
-	// Every update of the version follows this read, and so a.date and its reservation.
-	_, err = c.readUnpublished()
-	return options, err
-}
-
-// dateRetry sets the dates of a, which has joined the claim of another attempt at wallNanos.
-func (c *Completion) dateRetry(a *completionAttempt, wallNanos uint64) {
-	claimedNanos, changedNanos := max(a.target.WallNanos, a.target.Timestamp), c.predecessor.ID.GetLatestTime().dataNanos
-	// A conditional write or a header update sorts below the position, but has a later time.
-	followsChange := min(changedNanos, wallNanos) > claimedNanos && c.predecessor.ID.Version.Compare(a.target.getVersion()) < 0 &&
-		!mutation.IsDisabled("a retry is not dated before its predecessor")
-	date := wallNanos - uint64(FailedChangeWindow)
-	if followsChange && date <= changedNanos {
-		c.Executor.Sleep(FailedChangeWindow)
-		date = wallNanos
-	}
-	if followsChange || date > claimedNanos+uint64(c.Executor.GetTiming().Deadline) {
-		a.date = DataTimestamp{date}
-	}
-	if followsChange && c.GetDate != nil && c.predecessor.IsLive() {
-		a.minDateNanos = min(convertDate(c.GetDate(&c.predecessor)), date)
-	}
+	return options, c.prepareRetry(a, now.WallNanos)
 }
 
 // checkSuperseded follows a Write that has failed with err, and sent no commit because of newer versions or floors.

@@ -30,8 +30,10 @@ type completionAttempt struct {
 	stopwatch Stopwatch
 	// maxStartDelay bounds the stopwatch at the start of the Write.
 	maxStartDelay time.Duration
-	// date, unless zero, replaces the time of the position as that of the version.
-	date DataTimestamp
+	// retryNanos is the time of a retry at cluster version 4, and headerTime that of a late one at version 3. Both are zero
+	// for the attempt that has made the claim.
+	retryNanos uint64
+	headerTime DataTimestamp
 	// minDateNanos, unless zero, is the Modification.Time of the state that the version replaces.
 	minDateNanos uint64
 	// published, if not nil, is committed, and the Write only restores its fragments.
@@ -141,38 +143,18 @@ func (w *Write) commitPosition(isExhausted bool) {
 	}
 }
 
-// buildClaimedState returns the state of version, which other Writes may have committed with other dates.
+// buildClaimedState returns the state of version, which other Writes may have committed too.
 func (w *Write) buildClaimedState(version Version) State {
-	attempt := w.options.attempt
-	if attempt.published != nil {
+	switch attempt := w.options.attempt; {
+	case attempt.published != nil:
 		return *attempt.published
-	} else if attempt.date.IsZero() || mutation.IsDisabled("a late retry dates its version") {
+	case attempt.retryNanos != 0:
+		return w.buildRetryState(version)
+	case !attempt.headerTime.IsZero() && !mutation.IsDisabled("a late retry dates its version"):
+		return w.buildVersion3RetryState(version)
+	default:
 		return w.buildState(*w.options.Position)
 	}
-	// The date must undo no update of the headers. One that is acknowledged from now on has a later timestamp.
-	for slot := range w.findReporters(version).All() {
-		if state := &w.first[slot]; state.ID.Metadata[RegisterHeaders].metadataNanos != 0 && state.Marker != nil {
-			return *state
-		}
-	}
-	// An overlapping write may sort above the position with an earlier date, so the reported date then only reaches minDateNanos.
-	dated := VersionPosition{attempt.date, attempt.date.dataNanos}
-	if w.isOverlapped() || w.hasNewerVersion(version) {
-		dated = *w.options.Position
-	}
-	state := w.buildState(dated)
-	state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos = version, attempt.date.dataNanos
-	return state
-}
-
-// hasNewerVersion reports whether a first reply has a marker above version.
-func (v *votes) hasNewerVersion(version Version) bool {
-	for slot := range v.replied.All() {
-		if v.first[slot].ID.Version.Compare(version) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // excludesLaterTombstone reports whether no tombstone above version has reached all slots. None can then

@@ -18,7 +18,7 @@ const minReservationWait = 340 * time.Millisecond
 
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit.
 type Reservation struct {
-	// Write has the newest version of a PUT or DELETE, and the latest header timestamp or renewal time of any.
+	// Write has the newest version of a PUT or DELETE, and the latest header timestamp, renewal time and stored time of any.
 	Write StateID
 	// Update covers the states of the metadata updates.
 	Update StateID
@@ -31,8 +31,10 @@ func (r *Reservation) merge(other *Reservation) {
 	if other.Write.Version.Compare(r.Write.Version) > 0 {
 		r.Write.Version = other.Write.Version
 	}
-	if headers := other.Write.Metadata[RegisterHeaders]; headers.Compare(r.Write.Metadata[RegisterHeaders]) > 0 {
-		r.Write.Metadata[RegisterHeaders] = headers
+	for register, timestamp := range other.Write.Metadata {
+		if timestamp.Compare(r.Write.Metadata[register]) > 0 {
+			r.Write.Metadata[register] = timestamp
+		}
 	}
 	r.Update.Merge(&other.Update)
 }
@@ -44,7 +46,8 @@ func (k *KeyState) releaseReservation() {
 	}
 	remaining := *k.Consensus
 	write := remaining.Reserved.Write
-	// Another attempt to complete the version may have sent a marker with a header timestamp after the data timestamp.
+	// A stored time undoes no update. But a retry at cluster version 3 may have sent a header timestamp after the data timestamp.
+	write.Metadata[RegisterStoredTime] = MetadataTimestamp{}
 	if !k.State.IsLive() || write.GetLatestTime() == write.Version.Timestamp || mutation.IsDisabled("a reserved header timestamp stays under its confirmed version") {
 		write = StateID{Version: write.Version}
 	}
@@ -119,7 +122,10 @@ func storeReservation(executor Executor, key string, reserved Reservation) error
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
 	c.renewal.isAllowed = c.origin.Client != nil
-	c.startReservation(state, buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos))
+	reserved := buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos)
+	// The fence of a proxy that has yet to learn of version 4 must exceed the time of a failed retry.
+	reserved.Write.Metadata[RegisterStoredTime] = state.ID.Metadata[RegisterStoredTime]
+	c.startReservation(state, reserved)
 }
 
 // startReservation is startCommit with a preceding round that stores reserved. That round uses commitPending and holders as a commit does.

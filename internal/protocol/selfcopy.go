@@ -17,8 +17,10 @@ type SelfCopy struct {
 	// A date that changes the headers goes into RegisterDate, and readers apply it to the headers.
 	AdvanceDate func(headers string, date time.Time) string
 	// IsAmendment says that the new headers repeat those that were read. They then sort directly
-	// after them, so that they undo no concurrent update, and they keep the second of their date.
+	// after them, so that they undo no concurrent update.
 	IsAmendment bool
+	// KeepsAge leaves an amendment with the age of the object and the second of its date. Before format 4 every amendment does that.
+	KeepsAge bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
 	// Annex, if not empty, replaces the annex in the same commit.
@@ -28,6 +30,7 @@ type SelfCopy struct {
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags, annex: c.Annex}
+	options.restartsAge = !c.KeepsAge
 	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {
 			return present.amend(uint32(options.Writer) | 1), nil
@@ -37,7 +40,7 @@ func (c *SelfCopy) Run(executor Executor) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if date, isReportable := update.GetReportableTime(); isReportable && !c.IsAmendment {
+	if date, isReportable := update.GetReportableTime(); isReportable && !c.KeepsAge {
 		return c.publishDate(executor, update.Result(), date), nil
 	}
 	return update.Result(), nil

@@ -59,6 +59,7 @@ const (
 	RegisterTags
 	RegisterAnnex
 	RegisterDate
+	RegisterStoredTime
 	// TimestampCount counts all registers, and RegisterCount those with their own element of State.Values.
 	TimestampCount
 	RegisterCount = RegisterAnnex
@@ -91,7 +92,8 @@ func (id *StateID) Covers(other *StateID) bool {
 	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
 		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0 &&
 		id.Metadata[RegisterAnnex].Compare(other.Metadata[RegisterAnnex]) >= 0 &&
-		id.Metadata[RegisterDate].Compare(other.Metadata[RegisterDate]) >= 0
+		id.Metadata[RegisterDate].Compare(other.Metadata[RegisterDate]) >= 0 &&
+		id.Metadata[RegisterStoredTime].Compare(other.Metadata[RegisterStoredTime]) >= 0
 }
 
 // Merge raises id to the least ID that covers both, and reports whether id changed.

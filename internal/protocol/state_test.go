@@ -81,19 +81,21 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 			commits = append(commits, Mutation{Kind: MutationCommit, State: state, Confirmed: state.ID})
 		}
 		var k KeyState
-		// Only the header time that a tombstone inherits depends on the order.
-		var inherited MetadataTimestamp
+		// Only the times that a tombstone inherits depend on the order.
+		var inherited [TimestampCount]MetadataTimestamp
 		for _, mutation := range append(lands, rapid.Permutation(append(commits, commits...)).Draw(t, "order")...) {
 			replaced := k.State
 			if k.Apply(&mutation, nil); k.State.Marker == tombstone && replaced.IsLive() {
-				if timestamp := replaced.ID.Metadata[RegisterHeaders]; timestamp.metadataNanos > newest.ID.Version.Timestamp.dataNanos {
-					inherited = timestamp
+				for _, register := range []Register{RegisterHeaders, RegisterStoredTime} {
+					if timestamp := replaced.ID.Metadata[register]; timestamp.metadataNanos > newest.ID.Version.Timestamp.dataNanos {
+						inherited[register] = timestamp
+					}
 				}
 			}
 		}
 		require.Equal(t, newest.ID, k.Confirmed)
 		if !newest.IsLive() {
-			newest.ID.Metadata[RegisterHeaders] = inherited
+			newest.ID.Metadata = inherited
 		}
 		for _, commit := range commits {
 			if date := &newest.ID.Metadata[RegisterDate]; commit.State.ID.Version == newest.ID.Version {

@@ -19,6 +19,8 @@ type UpdateOptions struct {
 	tags *string
 	// annex, if not empty, replaces RegisterAnnex in that commit.
 	annex string
+	// restartsAge advances RegisterStoredTime in that commit.
+	restartsAge bool
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
 	// of from the time. Its error fails the Update.
 	chooseTimestamp func(present MetadataTimestamp) (MetadataTimestamp, error)
@@ -209,6 +211,9 @@ func (u *Update) buildState() (state State, err error) {
 	}
 	if options.annex != "" {
 		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, u.chooseMetadataTimestamp(&state.ID, RegisterAnnex, options.Writer)
+	}
+	if options.restartsAge {
+		u.advanceStoredTime(&state.ID)
 	}
 	state.joinValues(&values)
 	return state, err

@@ -96,11 +96,14 @@ func (v *votes) findFloor(register Register, exhausted bool) *State {
 
 // findFloors returns findFloor of each register.
 func (v *votes) findFloors(exhausted bool) [TimestampCount]*State {
-	floor := v.findFloor(RegisterHeaders, exhausted)
-	if !v.hasDisagreed {
-		return [...]*State{floor, floor, floor, floor}
+	floors := [TimestampCount]*State{RegisterHeaders: v.findFloor(RegisterHeaders, exhausted)}
+	for register := RegisterHeaders + 1; register < TimestampCount; register++ {
+		floors[register] = floors[RegisterHeaders]
+		if v.hasDisagreed {
+			floors[register] = v.findFloor(register, exhausted)
+		}
 	}
-	return [...]*State{floor, v.findFloor(RegisterTags, exhausted), v.findFloor(RegisterAnnex, exhausted), v.findFloor(RegisterDate, exhausted)}
+	return floors
 }
 
 // selectOldest returns the rank-th oldest first reply among slots, or nil if there are fewer.

@@ -435,17 +435,22 @@ func (w *Write) fillHolders(marker *Marker) {
 	}
 }
 
+// buildUndatedState returns version with the values of the options.
+func (w *Write) buildUndatedState(version Version) State {
+	w.fillHolders(w.options.Marker)
+	return State{ID: StateID{Version: version}, Marker: w.options.Marker, Values: w.options.Values}
+}
+
 func (w *Write) buildState(position VersionPosition) State {
-	marker := w.options.Marker
-	w.fillHolders(marker)
-	id := StateID{Version: Version{Timestamp: position.Timestamp, ID: w.options.Version}}
-	values := w.options.Values
-	if headers := &values[RegisterHeaders]; w.options.DateHeaders != nil {
+	state := w.buildUndatedState(Version{Timestamp: position.Timestamp, ID: w.options.Version})
+	if w.options.DateHeaders != nil {
 		modification, rank := w.getModification(position)
-		if *headers = w.options.DateHeaders(*headers, modification); w.options.Position != nil {
-			// Writes of one version can differ in their dates. The most ambiguous one prevails.
-			id.Metadata[RegisterHeaders].writer = rank
+		state.Values[RegisterHeaders] = w.options.DateHeaders(state.Values[RegisterHeaders], modification)
+		if w.options.Position != nil {
+			// At cluster version 3, the Writes of one version can differ in their dates. The most ambiguous one prevails.
+			state.ID.Metadata[RegisterHeaders].writer = rank
 		}
 	}
-	return State{ID: id, Marker: marker, Values: values}
+	state.recordStoredTime(&w.origin, position.WallNanos)
+	return state
 }

@@ -277,7 +277,7 @@ func (s *Store) UpdateTags(key, tags string, client object.Client) error {
 // UpdateMetadata implements object.Store.
 func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, error) {
 	return s.updateInfo("UpdateMetadata", request.Key, func(info *object.Info) (err error) {
-		if info.Headers, err = request.ComputeHeaders(*info); err == nil && !request.IsAmendment {
+		if info.Headers, err = request.ComputeHeaders(*info); err == nil && !request.KeepsAge {
 			info.Headers = request.AdvanceDate(info.Headers, time.Now())
 		}
 		if request.Tags != nil {

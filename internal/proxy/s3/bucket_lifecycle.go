@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 
 	"ecstore/internal/control/catalog"
@@ -53,7 +54,7 @@ func (s *Server) addExpirationHeader(r *request, v *version) {
 	if r.bucket.Lifecycle == "" || !s.isAllowed(r.accessKey, r.bucket, policy.GetObjectTagging, r.key) {
 		return
 	}
-	object := lifecycle.Object{Key: r.key, Size: v.size, TagQuery: v.tags.Query, Written: v.headers.LastModified}
+	object := lifecycle.Object{Key: r.key, Size: v.size, TagQuery: v.tags.Query, Written: cmp.Or(v.storedTime, v.headers.LastModified)}
 	if expiry, rule := s.getRules(r.bucket).lifecycle.FindExpiration(&object); rule != nil {
 		value := expiry.AppendFormat(append(r.BeginHeader("x-amz-expiration"), `expiry-date="`...), http.TimeFormat)
 		r.EndHeader(append(uri.AppendEscaped(append(value, `", rule-id="`...), rule.ID), '"'))

@@ -18,10 +18,12 @@ type version struct {
 	attributes metadata.Attributes
 	headers    metadata.Headers
 	tags       metadata.Tags
+	// storedTime has the meaning that it has in object.Info.
+	storedTime time.Time
 }
 
 func decodeVersion(info *object.Info) (decoded version, err error) {
-	decoded.size = info.Size
+	decoded.size, decoded.storedTime = info.Size, info.StoredTime
 	if decoded.attributes, err = metadata.DecodeAttributes(info.Attributes); err != nil {
 		return decoded, err
 	}
@@ -105,7 +107,9 @@ func checkModification(v *version, httpDate string) (isModified, isValid bool) {
 		return false, false
 	}
 	date, isValid := parseDate(httpDate)
-	return v.headers.GetModification().MayBeModifiedSince(date), isValid
+	modification := v.headers.GetModification()
+	modification.StoredTime = v.storedTime
+	return modification.MayBeModifiedSince(date), isValid
 }
 
 // dateLayouts has the three forms of HTTP, and those that SDKs send: a one-digit day, a numeric zone and RFC 3339.

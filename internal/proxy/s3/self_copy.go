@@ -10,13 +10,15 @@ import (
 	"ecstore/internal/proxy/s3/s3err"
 )
 
+const storageClassHeader = "x-amz-storage-class"
+
 // maxSelfCopyAttemptCount bounds how often a self-copy computes a checksum for a key that keeps being overwritten.
 const maxSelfCopyAttemptCount = 8
 
 // copyToSelf changes the metadata of one version. It never writes a new one, which could undo a
 // concurrent change.
 func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) error {
-	if !options.replacesHeaders && options.algorithm == checksum.None && r.Headers.Get("x-amz-storage-class") == "" {
+	if !options.replacesHeaders && options.algorithm == checksum.None && r.Headers.Get(storageClassHeader) == "" {
 		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE, x-amz-checksum-algorithm or x-amz-storage-class")
 	}
 	for range maxSelfCopyAttemptCount {
@@ -57,8 +59,10 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 		}
 		return current.headers.ReplaceLines(options.headers.Lines).Encode(), err
 	}
+	setsOnlyChecksum := !options.replacesHeaders && !options.replacesTags && r.Headers.Get(storageClassHeader) == ""
 	update := object.MetadataRequest{
-		Key: source.storeKey, Client: r, ComputeHeaders: computeHeaders, AdvanceDate: metadata.AdvanceDate, IsAmendment: !options.replacesHeaders,
+		Key: source.storeKey, Client: r, ComputeHeaders: computeHeaders, AdvanceDate: metadata.AdvanceDate,
+		IsAmendment: !options.replacesHeaders, KeepsAge: setsOnlyChecksum,
 	}
 	if options.algorithm != checksum.None {
 		// A concurrent self-copy repeats the checksum in the headers that it has read, but leaves the annex.
@@ -68,9 +72,9 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 		update.Tags = &options.tags
 	}
 	stored, err := s.config.Store.UpdateMetadata(update)
-	if options.algorithm != checksum.None && !options.replacesHeaders && !options.replacesTags && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
+	if setsOnlyChecksum && (errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrNotFound)) {
 		// The hashed version was current during the request, so the copy takes effect just before its replacement.
-		// New headers or tags cannot: that replacement may be an expiry, which they would have prevented.
+		// New headers, new tags or a new age cannot: that replacement may be an expiry, which they would have prevented.
 		stored = hashed
 		stored.Headers, err = computeHeaders(hashed)
 	}

@@ -19,6 +19,8 @@ func TestStateIDFlagsKeepTheirBits(t *testing.T) {
 		0b10000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterAnnex: timestamp}},
 
 		0b100000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterDate: timestamp}},
+
+		0b1000000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterStoredTime: timestamp}},
 	} {
 		encoded := AppendStateID(nil, &id)
 		require.Equal(t, expected, encoded[0], "id=%+v", id)

@@ -75,11 +75,12 @@ const (
 	idHasRank
 	idHasAnnex
 	idHasDate
-	idAllFlags = idHasDate<<1 - 1
+	idHasStoredTime
+	idAllFlags = idHasStoredTime<<1 - 1
 )
 
 // idRegisterFlags is indexed by protocol.Register.
-var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate}
+var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate, idHasStoredTime}
 
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {

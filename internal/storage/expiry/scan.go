@@ -154,7 +154,7 @@ func appendIfExpired(batch []candidate, rules *currentRules, item *engine.Item) 
 		return batch
 	}
 	described := lifecycle.Object{
-		Key: item.Key[len(rules.keyPrefix):], Size: state.Marker.Size, TagQuery: tags.Query, Written: time.Unix(0, int64(state.ID.GetLatestTime().Nanos())),
+		Key: item.Key[len(rules.keyPrefix):], Size: state.Marker.Size, TagQuery: tags.Query, Written: state.ID.GetAgeOrigin(),
 	}
 	if !rules.IsExpired(&described, rules.now) {
 		return batch

@@ -220,18 +220,6 @@ func TestConcurrentCopiesOfAnUploadHaveTheirOwnFragments(t *testing.T) {
 	})
 }
 
-//mutation:requires a late retry dates its version
-func TestLateRetryOfACompletionHasItsOwnTime(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
-		s.decideWithoutCommit()
-		s.wait(time.Minute)
-		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
-		id := s.getHolder(0).records[0].State.ID
-		require.Equal(s.t, u.publications[0].version, id.Version)
-		require.InDelta(s.t, wallEpoch+s.now, id.GetLatestTime().Nanos(), float64(2*time.Second))
-	})
-}
-
 func TestLateRetryOfACompletionUndoesNoHeaderUpdate(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.decideWithoutCommit()
@@ -332,34 +320,6 @@ func TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
 			s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, u.recordKey)), outcomeSuccess)
 			s.waitUntil("the tombstone is reclaimed", func() bool { return !other.reclaimed.IsZero() })
 		})
-	}
-}
-
-//mutation:requires a retry is not dated before its predecessor
-func TestRetryOfACompletionIsNotDatedBeforeItsPredecessor(t *testing.T) {
-	for _, delay := range []time.Duration{3 * time.Second, time.Minute} {
-		for _, isConditional := range []bool{false, true} {
-			for _, isOverlapped := range []bool{false, true} {
-				runUploadScript(t, func(s *script, u *upload) {
-					base := s.put()
-					s.decideWithoutCommit()
-					if s.wait(delay); isConditional {
-						s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
-					} else {
-						s.change(1, requestUpdateHeaders)
-					}
-					date := getDate(&s.getHolder(0).records[0].State)
-					if isOverlapped {
-						s.interrupt(requestPut, allSlots, 0)
-					}
-					s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
-					s.requireData(u.write)
-					require.GreaterOrEqual(s.t, u.modification.Time.Unix(), date.Unix())
-					require.True(s.t, u.modification.MayBeModifiedSince(date))
-					require.False(s.t, getDate(&s.getHolder(0).records[0].State).Before(u.modification.Time))
-				})
-			}
-		}
 	}
 }
 

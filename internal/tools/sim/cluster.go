@@ -38,6 +38,8 @@ type cluster struct {
 	upload *upload
 
 	upgrade upgrade
+	// clockSteps is empty in a script.
+	clockSteps []clockStep
 
 	controller controller
 	clusterMap *placement.Map

@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // measureLeadAfterFastClocks deletes the key while the clocks of slots are a year ahead, corrects them, and waits for the
-// reclaim of the tombstone. It returns how far the timestamp of the next PUT, from which its expiry counts, is in the future.
+// reclaim of the tombstone. It returns how far the timestamp of the next PUT is in the future.
 func (s *script) measureLeadAfterFastClocks(slots protocol.SlotSet) time.Duration {
 	s.forEachHolder(slots, func(holder *server) { holder.wallSkew = 365 * 24 * time.Hour })
 	s.setLag(allSlots&^slots, 2*time.Millisecond)
@@ -26,11 +24,4 @@ func (s *script) measureLeadAfterFastClocks(slots protocol.SlotSet) time.Duratio
 //mutation:requires 5 clocks ahead of the coordinator's give no time
 func TestFiveFastClocksPostdateNoLaterPut(t *testing.T) {
 	runScript(t, func(s *script) { require.Less(s.t, s.measureLeadAfterFastClocks(span(0, 4)), time.Minute) })
-}
-
-func TestKnownIssueFastClocksRaiseTheWriteFloor(t *testing.T) {
-	runScript(t, func(s *script) {
-		lead := s.measureLeadAfterFastClocks(span(0, 9))
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Less(t, lead, time.Minute) })
-	})
 }

@@ -50,7 +50,7 @@ func formatStateID(id *protocol.StateID) string {
 	}
 	for register, timestamp := range id.Metadata {
 		if nanos, writer := timestamp.Parts(); nanos != 0 {
-			text += fmt.Sprintf("+%c%.6f.%02x", "htad"[register], (float64(nanos)-float64(wallEpoch))/1e9, byte(writer))
+			text += fmt.Sprintf("+%c%.6f.%02x", "htads"[register], (float64(nanos)-float64(wallEpoch))/1e9, byte(writer))
 		}
 	}
 	return text

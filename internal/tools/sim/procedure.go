@@ -89,13 +89,14 @@ func (r *clientRequest) setsRegister(register protocol.Register) bool {
 func (r *clientRequest) makeSelfCopy(setsHeaders, setsTags bool) *clientRequest {
 	r.procedure = (*executor).runSelfCopy
 	r.copiedRegisters = [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags, protocol.RegisterAnnex: !setsHeaders || r.id%4 == 0}
+	r.keepsAge = !setsHeaders && !setsTags && r.id%2 == 0
 	return r
 }
 
 func (e *executor) runSelfCopy() {
 	r, value := e.request, strconv.Itoa(e.request.id)
 	selfCopy := protocol.SelfCopy{
-		Key: r.key.name, IsAmendment: !r.setsRegister(protocol.RegisterHeaders),
+		Key: r.key.name, IsAmendment: !r.setsRegister(protocol.RegisterHeaders), KeepsAge: r.keepsAge,
 		// A leading zero stands for the date, and leaves the number as it is.
 		AdvanceDate: func(headers string, _ time.Time) string { return "0" + headers },
 	}

@@ -72,6 +72,8 @@ func (p *proxy) getWallNanos() uint64 {
 // startRequest requires that the proxy is up.
 func (p *proxy) startRequest(r *clientRequest) {
 	r.proxy, p.pending = p, append(p.pending, r)
+	// The attempts of an upload are in no history, so recordCall does not set their start.
+	r.started, r.startedAtVersion4 = p.cluster.now, p.usesFormat4()
 	p.runWhenAwake(func() {
 		if r.procedure != nil {
 			p.cluster.startTask(func(t *task) { r.procedure(&executor{task: t, request: r}) })

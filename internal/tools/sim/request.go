@@ -79,6 +79,10 @@ type clientRequest struct {
 	procedure func(*executor)
 	// copiedRegisters says which registers a self-copy sets.
 	copiedRegisters [valueRegisterCount]bool
+	// keepsAge is protocol.SelfCopy.KeepsAge.
+	keepsAge bool
+	// startedAtVersion4 says that the proxy had adopted version 4 when it received the request.
+	startedAtVersion4 bool
 	// copied, if set, is the state whose data and values a PUT repeats.
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.

@@ -149,7 +149,7 @@ func (u *upload) publishObject(e *executor) error {
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
 	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
-	if err == nil && u.objectKey.committed == u.committed {
+	if err == nil && u.isCurrent() {
 		u.currentAttempts = append(u.currentAttempts, e.request)
 	}
 	if err == nil && u.write.outcome == outcomePending {
@@ -157,6 +157,18 @@ func (u *upload) publishObject(e *executor) error {
 		u.checkOutcome()
 	}
 	return err
+}
+
+// isCurrent reports whether the committed publication is the current version. The read of an attempt may have committed
+// a newer one by a write-back, which no client has seen yet.
+func (u *upload) isCurrent() bool {
+	newerCount := 0
+	for _, s := range u.cluster.servers {
+		if s.records[u.objectKey.index].findLatest(func(r *record) bool { return r.State.ID.Version.Compare(u.committed) > 0 }) != nil {
+			newerCount++
+		}
+	}
+	return u.objectKey.committed == u.committed && newerCount < commitQuorum
 }
 
 func getDate(state *protocol.State) time.Time {
@@ -401,6 +413,9 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 			if request := &m.call.request; request.Kind == protocol.RequestCommit {
 				write.isCommitSent, write.version = true, request.State.ID.Version
 				j.recordPublication(write, write.version)
+				if restoresFragments := options.Position.WallNanos == 0; !restoresFragments {
+					attempt.checkAge(&request.State.ID)
+				}
 			}
 			return attempt.observeSend(m)
 		}

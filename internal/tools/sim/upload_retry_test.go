@@ -147,7 +147,7 @@ func (s *script) requireHeadersAfterRepair(expected *clientRequest) {
 //mutation:requires a header update exceeds the reserved date of a retry
 func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
 	for _, reservesNewerVersion := range []bool{false, true} {
-		runUploadScript(t, func(s *script, u *upload) {
+		runUpgradeScripts(t, func(s *script, u *upload, finishUpgrade func()) {
 			s.decideWithoutCommit()
 			s.stepServerClocks(time.Minute)
 			_, links := s.holdClaimedWrite()
@@ -160,6 +160,7 @@ func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
 			}))
 			s.stepServerClocks(-time.Minute)
 			s.stop(span(0, 3))
+			finishUpgrade()
 			s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
 			if reservesNewerVersion {
 				s.interrupt(requestDelete, allSlots, 0)
@@ -174,10 +175,11 @@ func TestFailedRetryWithWrongClocksUndoesNoUpdate(t *testing.T) {
 
 //mutation:requires a retry reserves its date before it reads the key
 func TestRunningRetryWithWrongClocksUndoesNoHeaderUpdate(t *testing.T) {
-	runUploadScript(t, func(s *script, u *upload) {
+	runUpgradeScripts(t, func(s *script, u *upload, finishUpgrade func()) {
 		s.decideWithoutCommit()
 		s.stepServerClocks(time.Minute)
 		retry, links := s.holdClaimedWrite()
+		finishUpgrade()
 		s.stepServerClocks(-time.Minute)
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
 		reservations := s.hold(s.via(0, reservationsTo(allSlots)))

@@ -19,6 +19,7 @@ func (c *cluster) drawServerClocks() {
 	for _, s := range c.servers {
 		s.wallSkew = c.drawDuration(-maxError, maxError)
 	}
+	c.clockSteps = []clockStep{{}}
 	wrongSkew := c.drawDuration(-time.Hour, time.Hour)
 	for slot := range c.drawSlots(drawOne(c.random, 0, 1, maxWrongClockCount)).All() {
 		c.getHolder(slot).wallSkew = wrongSkew
@@ -27,6 +28,7 @@ func (c *cluster) drawServerClocks() {
 
 func (c *cluster) stepServerClocks(step time.Duration) {
 	c.log("the wall clocks of all servers step by %v", step)
+	c.recordClockStep(step)
 	for _, s := range c.servers {
 		s.wallSkew += step
 	}
@@ -62,6 +64,9 @@ func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
 func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
 	if r.sentID = *id; id.Version.IsZero() {
 		return
+	}
+	if r.restartsAge() {
+		r.checkAge(id)
 	}
 	for _, earlier := range r.key.history {
 		if earlier.hasEndedBefore(r) && earlier.outranks(r) {

@@ -13,6 +13,7 @@ const (
 	idHasRank
 	idHasAnnex
 	idHasDate
+	idHasStoredTime
 )
 
 // The first byte of a marker.
@@ -28,14 +29,15 @@ const (
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	var zero protocol.MetadataTimestamp
 	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	annex, date := id.Metadata[protocol.RegisterAnnex], id.Metadata[protocol.RegisterDate]
-	if buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero, date != zero)); hasVersion {
+	annex, date, storedTime := id.Metadata[protocol.RegisterAnnex], id.Metadata[protocol.RegisterDate], id.Metadata[protocol.RegisterStoredTime]
+	buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero, date != zero, storedTime != zero))
+	if hasVersion {
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
 	}
 	if id.Version.Rank != 0 {
 		buffer = codec.AppendUint64(buffer, id.Version.Rank)
 	}
-	for _, timestamp := range [...]protocol.MetadataTimestamp{headers, tags, annex, date} {
+	for _, timestamp := range &id.Metadata {
 		if nanos, writer := timestamp.Parts(); timestamp != zero {
 			buffer = appendPair(buffer, nanos, writer)
 		}
@@ -45,24 +47,17 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex|idHasDate)
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex|idHasDate|idHasStoredTime)
 	if flags&idHasVersion != 0 {
 		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
 	}
 	if flags&idHasRank != 0 {
 		id.Version.Rank = r.ReadUint64()
 	}
-	if flags&idHasHeaders != 0 {
-		id.Metadata[protocol.RegisterHeaders] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
-	}
-	if flags&idHasTags != 0 {
-		id.Metadata[protocol.RegisterTags] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
-	}
-	if flags&idHasAnnex != 0 {
-		id.Metadata[protocol.RegisterAnnex] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
-	}
-	if flags&idHasDate != 0 {
-		id.Metadata[protocol.RegisterDate] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+	for register, flag := range [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate, idHasStoredTime} {
+		if flags&flag != 0 {
+			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
+		}
 	}
 	return id
 }
