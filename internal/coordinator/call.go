@@ -126,6 +126,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
 			r.described = reply.State
 		}
+		reply.OperationAge = r.now - r.schedule.start
 		r.recordReply(slot, reply)
 		r.operation.HandleReply(slot, token.getTag(), reply)
 	}

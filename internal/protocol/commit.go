@@ -22,6 +22,8 @@ type committer struct {
 	// complete is the subset of holders that have the version itself and their home fragment.
 	commitPending, holders, complete SlotSet
 	confirmSent, finished            bool
+	// holderBoots shows which of holders have to acknowledge again.
+	holderBoots BootTracker
 	// deltaSlots holds the slots whose commit has only the ID and the tags of state.
 	deltaSlots SlotSet
 	// lacksFragments withholds the success of a Write that has lost fragments since startCommit.
@@ -79,6 +81,7 @@ func (c *committer) startRound() {
 }
 
 func (c *committer) sendCommits(slots SlotSet) {
+	c.holderBoots.recordRequests(slots)
 	if c.reservation != nil {
 		c.sendReservations(slots)
 		return
@@ -109,6 +112,9 @@ func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
 
 func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usable bool, reply *Reply) {
 	c.commitPending.Remove(slot)
+	if usable {
+		c.holderBoots.recordChangeReply(&c.Assignment, slot, reply)
+	}
 	if isStored := usable && replicaState != ReplicaJoining; c.reservation != nil {
 		c.recordReservationReply(slot, isStored, reply)
 	} else if isStored && reply.State.ID.Covers(&c.state.ID) {
@@ -127,7 +133,7 @@ func (c *committer) recordCommitReply(slot Slot, replicaState ReplicaState, usab
 	}
 }
 
-// redirectCommits discards the replies of the previous servers of changed, and commits on the new ones.
+// redirectCommits discards the earlier replies of changed, and commits on their present servers.
 func (c *committer) redirectCommits(changed SlotSet) {
 	if changed != 0 {
 		c.holders &^= changed
@@ -163,6 +169,7 @@ func (c *committer) handleCommitTimer(timer Timer) {
 }
 
 func (c *committer) advanceCommit() {
+	c.redirectCommits(c.holderBoots.findSlotsToAskAgain(c.holders))
 	if c.reservation != nil {
 		c.advanceReservation()
 		return

@@ -9,6 +9,8 @@ type evidence struct {
 	latest [SlotCount]StateID
 	// latestHeld holds the indexes that each slot has of the version in latest.
 	latestHeld Placements
+	// suspects holds the slots whose servers may have lost the state in latest, and caught up without it.
+	suspects SlotSet
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
 	// fences holds those of all reported markers and confirmed states.
@@ -54,7 +56,7 @@ func (e *evidence) recordReport(slot Slot, reply *Reply) {
 
 // findHolders returns the slots that hold id or a newer state, by their latest reply.
 func (e *evidence) findHolders(id *StateID) (holders SlotSet) {
-	for slot := range e.replied.All() {
+	for slot := range (e.replied &^ e.suspects).All() {
 		if e.latest[slot].Covers(id) {
 			holders.Add(slot)
 		}

@@ -46,6 +46,8 @@ type Request struct {
 	NeedsWallClock bool
 	// IsDiskProbe (Read) says that the request only measures the latency of the disk, and belongs to no Operation.
 	IsDiskProbe bool
+	// Registrant (Read) is set by a server that will vote with the result, and becomes a Registration. It needs format 4.
+	Registrant ServerBoot
 	// AllowsDigest (Read with Describe and FetchNothing) permits Reply.Digest.
 	AllowsDigest bool
 
@@ -72,7 +74,7 @@ type Request struct {
 
 // NeedsDeadline reports whether servers refuse the request once its operation has ended.
 func (r *Request) NeedsDeadline() bool {
-	return r.Kind == RequestCommit || r.Kind == RequestConfirm || r.Kind == RequestBallot || r.Kind == RequestReserve
+	return r.Kind == RequestCommit || r.Kind == RequestConfirm || r.Kind == RequestBallot || r.Kind == RequestReserve || r.Registrant.Node != 0
 }
 
 // FetchMode is the skip filter of a request. It names the one version to send, because a list of
@@ -215,6 +217,11 @@ type Reply struct {
 	CreateFloor DataTimestamp
 	// UnfinishedAge (Ballot) is the age of the oldest fragment of another write that may be in progress, or 0 if there is none.
 	UnfinishedAge time.Duration
+
+	// Registrations lists the peers that have recently caught up from this server. It must not be modified.
+	Registrations []Registration
+	// OperationAge is set by the driver: the time since the Operation started. It is not sent.
+	OperationAge time.Duration
 
 	// Fragments all belong to FragmentVersion.
 	FragmentVersion VersionID

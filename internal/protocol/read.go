@@ -45,6 +45,8 @@ type ReadOptions struct {
 	// ExpectsCopy says that the key probably has a whole copy or no object. The read then
 	// begins by asking only the copy slot for bytes.
 	ExpectsCopy bool
+	// Registrant is Request.Registrant for the slots. The promise of MaxReadRequests does not apply to such a read.
+	Registrant ServerBoot
 	// versionOnly accepts any register values of a current, committed version.
 	versionOnly bool
 	// precedesChange says that the read is a step of a change, to which the promise of MaxReadRequests does not apply.
@@ -81,6 +83,7 @@ type Read struct {
 	sources   sourceTable
 	digests   digestTable
 	wholeCopy copyRecord
+	boots     BootTracker
 	// candidates is in ascending order of version.
 	candidates []candidate
 	// targets is the buffer for decideResult.
@@ -99,6 +102,9 @@ func (r *Read) Init(route Route, options ReadOptions) {
 	r.inventory, r.fences, r.candidates, r.targets = inventory, fences, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
 	if r.sources.maxRequestCount = MaxReadRequests; options.precedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
+		r.sources.maxRequestCount = maxChangeReadRequests
+	}
+	if options.Registrant.Node != 0 {
 		r.sources.maxRequestCount = maxChangeReadRequests
 	}
 	r.NonVoters |= route.Assignment.Joining
@@ -172,11 +178,20 @@ func (r *Read) receiveReply(source Slot, tag Tag, reply *Reply) {
 	switch {
 	case !isAwaited:
 		if isValid && (s.getOutstanding() &^ s.reported).Contains(source) {
+			r.recordBoot(source, reply, false)
 			r.recordDescription(source, replicaState, reply)
 		}
 	case isValid:
+		r.recordBoot(source, reply, true)
 		r.recordAnswer(source, replicaState, reply)
 		r.endRequest(source, sourceReady)
+	case isDescribed && source < SlotCount && reply.Status == StatusExpired && r.claimResend(source, reply):
+		// The refusal of a request with a Registrant has told the driver the server's clock.
+		if s.reported.Contains(source) {
+			r.endRequest(source, sourceReady)
+		} else {
+			r.endRequest(source, sourceUnasked)
+		}
 	case !isDescribed && source < SlotCount && r.claimResend(source, reply) && !mutation.IsDisabled("a refused write-back is repeated"):
 		r.endRequest(source, sourceReady)
 	case !isDescribed && !mutation.IsDisabled("a slot that refuses a write-back remains a source"):
@@ -244,6 +259,7 @@ func (r *Read) sendBatch(batch *requestBatch) {
 		digestSlots = r.chooseDigestSlots(batch)
 		r.digests.allowed = digestSlots
 	}
+	r.boots.recordRequests(batch.sources & AllSlots)
 	for source := range batch.sources.All() {
 		request, bit := r.prepareRequest(RequestRead), SlotSet(1)<<source
 		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
@@ -253,6 +269,9 @@ func (r *Read) sendBatch(batch *requestBatch) {
 			request.Verify = batch.verifies || source < SlotCount && s.requestCounts[source] == 0 && r.isBudgetTight() &&
 				!mutation.IsDisabled("beside many former holders every vote verifies")
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.needsWallClock && source < SlotCount
+			if source < SlotCount {
+				request.Registrant = r.options.Registrant
+			}
 		}
 		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
 			request.Fetch.Mode = FetchNothing

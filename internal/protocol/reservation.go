@@ -153,7 +153,7 @@ func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Repl
 	if isStored {
 		c.holders.Add(slot)
 	} else if c.claimResend(slot, reply) {
-		c.sendReservations(1 << slot)
+		c.sendCommits(1 << slot)
 	}
 }
 

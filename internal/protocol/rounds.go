@@ -32,12 +32,14 @@ type broadcast struct {
 	pending SlotSet
 	// isTimedOut says that the reply timeout has fired.
 	isTimedOut bool
+	boots      BootTracker
 }
 
 func (b *broadcast) IsFinished() bool { return b.done }
 
 // sendTo sends the prepared request.
 func (b *broadcast) sendTo(slots SlotSet) {
+	b.boots.recordRequests(slots)
 	for slot := range slots.All() {
 		if b.sendRequest(slot, tagFirst) {
 			b.pending.Add(slot)
@@ -109,6 +111,7 @@ func (r *ballotRound) Start() {
 
 func (r *ballotRound) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := r.receiveReply(slot, reply); usable && replicaState != ReplicaJoining && reply.Consensus != nil {
+		r.boots.recordChangeReply(&r.Assignment, slot, reply)
 		ballot, floor := r.consensus.Promise, reply.CreateFloor.Max(reply.Reclaimed)
 		r.highest = r.highest.Max(floor).Max(reply.Consensus.Promise.Round)
 		if replicaState == ReplicaVoter || !mutation.IsDisabled("a proposer sees the markers of restarted servers") {
@@ -165,7 +168,17 @@ func (r *ballotRound) hasQuorum(others SlotSet) bool {
 	return granted.Count() >= CommitQuorum && (!isPrepare || HasCurrentQuorum(r.voters|others, r.witnesses|others, true))
 }
 
+// repeatDoubtfulGrants asks the slots again whose servers may have lost the ballot that they have granted.
+func (r *ballotRound) repeatDoubtfulGrants() {
+	suspects := r.boots.findSlotsToAskAgain(r.granted)
+	r.granted &^= suspects
+	r.voters &^= suspects
+	r.witnesses &^= suspects
+	r.sendTo(suspects)
+}
+
 func (r *ballotRound) advance() {
+	r.repeatDoubtfulGrants()
 	switch {
 	case r.hasQuorum(0):
 		if !r.awaitsHealthySlots || r.pending&^r.Slow == 0 || mutation.IsDisabled("a prepare waits for all healthy slots") {

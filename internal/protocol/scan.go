@@ -34,6 +34,9 @@ type ScanRequest struct {
 	Floors Floors
 	// OmitsComplete limits ScanChanges to the keys with a Consensus.
 	OmitsComplete bool
+	// Registrant is set by catch-up, with the clock of the receiver's reply to a probe in ProbedAt. It needs format 4.
+	Registrant ServerBoot
+	ProbedAt   Instant
 }
 
 // IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
@@ -84,6 +87,8 @@ type ScanReply struct {
 	IsClean bool
 	// Readiness is nil except in the reply to a probe.
 	Readiness *Readiness
+	// Registrations is Reply.Registrations for the entries of ScanKeys.
+	Registrations []Registration
 
 	Entries []ScanEntry
 	// More says that the scan continues at Next.

@@ -75,6 +75,8 @@ type Write struct {
 	boots                             [SlotCount]BootID
 	failed, full, overloaded          SlotSet
 	timedOut                          bool
+	// restarted holds the slots whose servers have restarted since they last acknowledged a fragment.
+	restarted SlotSet
 	// unreclaimed holds the slots that have neither reclaimed a tombstone nor set a write floor at or above options.Position.
 	unreclaimed SlotSet
 	copySlot    Slot
@@ -196,6 +198,7 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 			w.boots[slot], w.landed[slot] = reply.Clock.Boot, 0
 		}
 		w.landed[slot].Add(index)
+		w.restarted.Remove(slot)
 		w.Slow.Remove(slot)
 	case w.claimResend(slot, reply):
 		w.sendFragment(slot, index)
@@ -211,9 +214,12 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 // resendLostFragments stops counting the fragments that a restarted server lacks by its commit reply, and
 // sends them again unless they had earlier pieces.
 func (w *Write) resendLostFragments(slot Slot, reply *Reply) {
-	if w.boots[slot] == reply.Clock.Boot || reply.State.ID.Version != w.state.ID.Version || mutation.IsDisabled("success counts no fragment of a wiped disk") {
+	// A server that is asked again after its restart may meanwhile have found a fragment damaged.
+	isRestarted := w.boots[slot] != reply.Clock.Boot || w.restarted.Contains(slot)
+	if !isRestarted || reply.State.ID.Version != w.state.ID.Version || mutation.IsDisabled("success counts no fragment of a wiped disk") {
 		return
 	}
+	w.restarted.Add(slot)
 	lost := w.landed[slot] &^ reply.Held
 	w.boots[slot], w.landed[slot] = reply.Clock.Boot, w.landed[slot]&^lost
 	if w.options.Placements == nil {

@@ -62,6 +62,10 @@ func (c *scan) run() {
 	}
 	for _, requested := range c.request.Partitions {
 		exception, exists := protocol.FindListException(requested, c.views[requested.Partition], c.server.GetPartition(requested.Partition))
+		if exception.Status == protocol.StatusOK {
+			exception.ReplicaState = c.server.GetMemory(requested.Partition).LimitReplicaState(exception.ReplicaState, exception.Epoch)
+			exists = exists || exception.ReplicaState != protocol.ReplicaVoter
+		}
 		if unstored := c.server.FindUnstoredAssignment(requested.Partition, requested.Epoch, exception.Epoch); unstored != nil {
 			exception.Assignment, exists = unstored, true
 		}

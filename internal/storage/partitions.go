@@ -10,6 +10,8 @@ import (
 // partitionTable holds the published views. Readers take no lock.
 type partitionTable struct {
 	views []atomic.Pointer[protocol.Partition]
+	// memories is indexed like views.
+	memories []protocol.PartitionMemory
 	// counts has the number of held partitions in its high half and of voting ones in its low half,
 	// so that one load returns a consistent pair.
 	counts atomic.Int64
@@ -19,6 +21,7 @@ type partitionTable struct {
 
 func (t *partitionTable) initialize(partitionCount int) {
 	t.views = make([]atomic.Pointer[protocol.Partition], partitionCount)
+	t.memories = make([]protocol.PartitionMemory, partitionCount)
 	t.getNewestAssignment = func(protocol.PartitionID) *protocol.Assignment { return nil }
 }
 
@@ -44,6 +47,24 @@ func (s *Server) GetPartition(id protocol.PartitionID) *protocol.Partition {
 		return nil
 	}
 	return s.partitions.views[id].Load()
+}
+
+// GetMemory returns the unstored state of a partition, whose id must be below Config.PartitionCount.
+func (s *Server) GetMemory(id protocol.PartitionID) *protocol.PartitionMemory {
+	return &s.partitions.memories[id]
+}
+
+// registerReader admits a read with a Registrant, and registers that. Any other read needs no admission here.
+func (s *Server) registerReader(request *protocol.Request) protocol.Status {
+	if request.Registrant.Node == 0 {
+		return protocol.StatusOK
+	}
+	view := s.GetPartition(request.Partition)
+	status := view.Admit(request, s.Now())
+	if status == protocol.StatusOK {
+		s.GetMemory(request.Partition).RegisterReader(request, &view.Assignment)
+	}
+	return status
 }
 
 // SetAssignmentSource makes replies forward the result of getNewest: the newest assignment that the server has received, stored

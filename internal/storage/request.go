@@ -62,6 +62,10 @@ func (s *Server) handleRequest(call rpc.Call, payload []byte, mayHold bool) erro
 		return nil
 	}
 	if e.request.Kind == protocol.RequestRead {
+		if status := s.registerReader(&e.request); status != protocol.StatusOK {
+			e.refuse(status)
+			return nil
+		}
 		e.advance(false)
 		return nil
 	}
@@ -201,13 +205,17 @@ func (e *exchange) beginReply(view *protocol.Partition, status protocol.Status) 
 func (e *exchange) beginReport() {
 	s := e.server
 	e.beginReply(e.view, protocol.StatusOK)
+	e.reply.ReplicaState = s.GetMemory(e.request.Partition).LimitReplicaState(e.reply.ReplicaState, e.reply.Epoch)
 	if e.request.NeedsWallClock {
 		e.reply.WallNanos = uint64(max(s.getWallTime().UnixNano(), 1))
 	}
 	e.unread, e.unverified = e.unread[:0], e.unverified[:0]
 }
 
-func (e *exchange) endReport() { e.hasReport = e.server.GetPartition(e.request.Partition) == e.view }
+func (e *exchange) endReport() {
+	e.server.GetMemory(e.request.Partition).ReportRegistrations(&e.request, &e.reply)
+	e.hasReport = e.server.GetPartition(e.request.Partition) == e.view
+}
 
 func (e *exchange) refuse(status protocol.Status) {
 	e.beginReply(e.server.GetPartition(e.request.Partition), status)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -20,8 +22,9 @@ import (
 
 // sourceScan is the progress of scanning one peer.
 type sourceScan struct {
-	// boot is 0 before the first page.
-	boot protocol.BootID
+	// boot is 0 before the probe, and probedAt is the peer's uptime in the reply to that.
+	boot     protocol.BootID
+	probedAt time.Duration
 	// replicaState is the worst of all pages.
 	replicaState protocol.ReplicaState
 	next         protocol.ScanResume
@@ -171,11 +174,19 @@ func (r *Recovery) probeSources(p *protocol.Partition) error {
 	c.failed |= slots &^ replies.getReplied()
 	for slot := range replies.getReplied().All() {
 		if reply := replies[slot]; !c.started.Contains(slot) || c.scans[slot].boot != reply.Clock.Boot {
-			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, replicaState: reply.ReplicaState, next: r.getScanStart(p, slot)}
+			c.scans[slot] = sourceScan{boot: reply.Clock.Boot, probedAt: reply.Clock.Uptime, replicaState: reply.ReplicaState, next: r.getScanStart(p, slot)}
 			c.started.Add(slot)
 		}
 	}
 	return nil
+}
+
+// getRegistrant returns the boot that catch-up registers with every server whose report it relies on; see protocol.BootTracker.
+func (r *Recovery) getRegistrant() protocol.ServerBoot {
+	if r.host.GetClusterVersion() < format.Version4 {
+		return protocol.ServerBoot{}
+	}
+	return protocol.ServerBoot{Node: r.host.GetNodeID(), Boot: r.host.Now().Boot}
 }
 
 // scanSources fetches and applies the next page of each of slots.
@@ -186,6 +197,9 @@ func (r *Recovery) scanSources(p *protocol.Partition, slots protocol.SlotSet) er
 		scan := &c.scans[slot]
 		scan.omitsComplete = !c.feedSources.Contains(slot)
 		requests[slot].ScanResume, requests[slot].OmitsComplete = scan.next, scan.omitsComplete
+		if !mutation.IsDisabled("the scans of catch-up register its boot") {
+			requests[slot].Registrant, requests[slot].ProbedAt = r.getRegistrant(), protocol.Instant{Boot: scan.boot, Uptime: scan.probedAt}
+		}
 	}
 	deadline := r.getLocalDeadline()
 	replies, err := r.scanSlots(p, slots, &requests)

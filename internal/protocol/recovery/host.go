@@ -23,6 +23,8 @@ type LocalHost interface {
 
 	// GetPartition returns the published view, or nil if the server has none.
 	GetPartition() *protocol.Partition
+	// GetMemory returns the same value for the whole boot.
+	GetMemory() *protocol.PartitionMemory
 	// UpdatePartition calls update with the published view, excluding other updates. A result that
 	// is a different pointer is made durable and then published.
 	UpdatePartition(update func(current *protocol.Partition) *protocol.Partition) error

@@ -37,6 +37,8 @@ type serverReport struct {
 	markerFloor protocol.DataTimestamp
 	// deadline is the end of the query's validity on the server's clock.
 	deadline protocol.Instant
+	// registrations is that of the latest reply, and so not older than any entry.
+	registrations []protocol.Registration
 }
 
 // inventoryQuery holds what the servers of a partition report about some keys.
@@ -113,7 +115,24 @@ func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []s
 		}
 	}
 	s.start, s.duration = start, r.host.Now().Uptime-start
+	s.discardSuspects(p)
 	return s, nil
+}
+
+// discardSuspects ignores the markers of the servers that may have lost them and caught up during the query.
+func (s *inventoryQuery) discardSuspects(p *protocol.Partition) {
+	var boots protocol.BootTracker
+	for slot, report := range s.holders {
+		if report != nil {
+			reply := protocol.Reply{Clock: report.clock, ReplicaState: report.replicaState, Registrations: report.registrations, OperationAge: s.duration}
+			boots.RecordReadReply(&p.Assignment, protocol.Slot(slot), &reply, true)
+		}
+	}
+	for slot := range boots.FindSuspects(protocol.AllSlots).All() {
+		if report := s.holders[slot]; report != nil && !mutation.IsDisabled("repair counts no marker of an earlier boot") {
+			s.holders[slot], s.sources = nil, append(s.sources, report)
+		}
+	}
 }
 
 // splitChanges returns as many changes as fit one request, and the rest.
@@ -137,7 +156,7 @@ func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) 
 		s.clock, s.deadline, s.markerFloor = reply.Clock, clock.Translate(deadline), reply.MarkerFloor
 	}
 	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
-	s.reclaimed = reply.Reclaimed
+	s.reclaimed, s.registrations = reply.Reclaimed, reply.Registrations
 	return reply.Clock.Boot == s.clock.Boot
 }
 

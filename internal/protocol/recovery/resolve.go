@@ -32,9 +32,14 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	}
 	mayVote := r.host.Now().Uptime >= r.abstentionEnd
 	deadline := r.getLocalDeadline()
+	// A read may pass over a marker of the sources because of the votes of other servers, which then need the registration too.
+	registrant := r.getRegistrant()
+	if mutation.IsDisabled("the reads of catch-up register its boot") {
+		registrant = protocol.ServerBoot{}
+	}
 	reads := make([]protocol.Read, len(keys))
 	r.host.RunOperations(&p.Assignment, keys, func(index int, route protocol.Route) protocol.Operation {
-		reads[index].Init(route, protocol.ReadOptions{SpareVotes: 1})
+		reads[index].Init(route, protocol.ReadOptions{SpareVotes: 1, Registrant: registrant})
 		return &reads[index]
 	})
 	// A read that fails can take the whole deadline, after which the results of the others may not be stored.

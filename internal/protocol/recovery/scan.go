@@ -30,6 +30,11 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	if err != nil {
 		return answerAsSource(host, request, reply, err)
 	}
+	// A sender that has probed another boot discards the reply.
+	if request.Registrant.Node != 0 && request.ProbedAt.Boot == host.Now().Boot {
+		registration := protocol.Registration{ServerBoot: request.Registrant, ProbedAt: request.ProbedAt.Uptime}
+		host.GetMemory().RegisterBoot(registration, &host.GetPartition().Assignment)
+	}
 	// The sender learns the outcome of each change from the entries.
 	_ = host.Execute(request.Changes)
 	if !request.IsProbe() {
@@ -46,6 +51,10 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	// The replica state and the marker floor must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
 	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
+	reply.ReplicaState = host.GetMemory().LimitReplicaState(reply.ReplicaState, before.Assignment.Epoch)
+	if len(request.Keys) > 0 {
+		reply.Registrations = host.GetMemory().GetRegistrations(host.Now().Uptime)
+	}
 	reply.Reclaimed, reply.Floors, reply.MissedTombstones = after.Reclaimed, after.Floors, cursor < after.ReclaimedSequence
 	reply.MarkerFloor = before.MarkerFloor
 	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch

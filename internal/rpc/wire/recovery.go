@@ -19,6 +19,7 @@ const (
 	scanRequestFloors fieldTag = iota + 1
 	scanRequestOmitsComplete
 	scanRequestKnown
+	scanRequestRegistrant
 )
 
 // AppendScanRequest appends request.
@@ -40,7 +41,7 @@ func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 	for i := range request.Known {
 		buffer = AppendStateID(buffer, &request.Known[i])
 	}
-	return buffer
+	return appendRegistrantField(buffer, scanRequestRegistrant, request.Registrant, request.ProbedAt)
 }
 
 // DecodeScanRequest reverses AppendScanRequest. The result shares no memory with payload, and its
@@ -63,7 +64,7 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 		var change protocol.Request
 		if err := DecodeRequest(r.ReadBytes(math.MaxInt32), &change); err != nil {
 			r.Fail("change: %v", err)
-		} else if !change.NeedsDeadline() || change.Partition != request.Partition {
+		} else if !change.NeedsDeadline() || change.Kind == protocol.RequestRead || change.Partition != request.Partition {
 			r.Fail("change has request_kind=%d and partition=%d in a scan of partition=%d", change.Kind, change.Partition, request.Partition)
 		}
 		request.Changes = append(request.Changes, change)
@@ -74,6 +75,9 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 	}
 	for i := range request.Known {
 		request.Known[i] = r.ReadStateID()
+	}
+	if r.takeField(scanRequestRegistrant) {
+		request.Registrant, request.ProbedAt = r.readServerBoot(), r.ReadInstant()
 	}
 	return request, r.Finish()
 }
@@ -87,6 +91,7 @@ const (
 	scanReplyConsensus
 	scanReplyFloors
 	scanReplyMarkerFloor
+	scanReplyRegistrations
 )
 
 // AppendScanReply appends reply. A refusal ends after its assignment.
@@ -121,7 +126,8 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 			}
 		}
 	}
-	return appendTimestampField(appendFloorsField(buffer, scanReplyFloors, &reply.Floors), scanReplyMarkerFloor, reply.MarkerFloor)
+	buffer = appendTimestampField(appendFloorsField(buffer, scanReplyFloors, &reply.Floors), scanReplyMarkerFloor, reply.MarkerFloor)
+	return appendRegistrationsField(buffer, scanReplyRegistrations, reply.Registrations)
 }
 
 func appendPartitionIDs(buffer []byte, ids []protocol.PartitionID) []byte {
@@ -172,6 +178,7 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 		}
 	}
 	reply.Floors, reply.MarkerFloor = r.readFloorsField(scanReplyFloors), r.readTimestampField(scanReplyMarkerFloor)
+	reply.Registrations = r.readRegistrationsField(scanReplyRegistrations)
 	return reply, r.Finish()
 }
 

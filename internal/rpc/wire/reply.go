@@ -25,6 +25,7 @@ const (
 	replyDigest
 	replyConsensus
 	replyMarkerFloor
+	replyRegistrations fieldTag = 7
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
@@ -66,7 +67,8 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 		buffer = appendConsensus(append(buffer, byte(replyConsensus)), reply.Consensus)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateFloor.Nanos()), uint64(reply.UnfinishedAge))
 	}
-	return appendTimestampField(buffer, replyMarkerFloor, reply.MarkerFloor)
+	buffer = appendTimestampField(buffer, replyMarkerFloor, reply.MarkerFloor)
+	return appendRegistrationsField(buffer, replyRegistrations, reply.Registrations)
 }
 
 // DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
@@ -121,6 +123,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 		reply.Consensus, reply.CreateFloor, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
 	reply.MarkerFloor = r.readTimestampField(replyMarkerFloor)
+	reply.Registrations = r.readRegistrationsField(replyRegistrations)
 	return r.Finish()
 }
 

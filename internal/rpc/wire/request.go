@@ -23,6 +23,7 @@ const (
 	requestAcceptsCopy
 	requestHasCopy
 	requestIsProbe
+	requestRegistrant
 )
 
 // AppendRequest appends the fields of request that belong to its kind.
@@ -60,7 +61,8 @@ func AppendRequest(buffer []byte, request *protocol.Request) []byte {
 	buffer = appendFlagField(buffer, requestAllowsDigest, request.AllowsDigest)
 	buffer = appendFlagField(buffer, requestAcceptsCopy, request.Fetch.AcceptsCopy)
 	buffer = appendFlagField(buffer, requestHasCopy, request.Fragment.HasCopy)
-	return appendFlagField(buffer, requestIsProbe, request.IsDiskProbe)
+	buffer = appendFlagField(buffer, requestIsProbe, request.IsDiskProbe)
+	return appendRegistrantField(buffer, requestRegistrant, request.Registrant, request.Deadline)
 }
 
 // EstimateRequestSize exceeds the length that AppendRequest adds, unless a marker has many parts.
@@ -131,6 +133,9 @@ func DecodeAliasedRequest(payload []byte, request *protocol.Request) error {
 		r.checkCopy(&request.Fragment)
 	}
 	request.IsDiskProbe = r.takeField(requestIsProbe)
+	if request.Kind == protocol.RequestRead && r.takeField(requestRegistrant) {
+		request.Registrant, request.Deadline = r.readServerBoot(), r.ReadInstant()
+	}
 	return r.Finish()
 }
 

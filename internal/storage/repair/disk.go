@@ -20,6 +20,8 @@ func (w *worker) Now() protocol.Instant             { return w.service.Server.No
 func (w *worker) GetPartition() *protocol.Partition { return w.service.Server.GetPartition(w.id) }
 func (w *worker) Barrier() error                    { return w.service.Server.Barrier() }
 
+func (w *worker) GetMemory() *protocol.PartitionMemory { return w.service.Server.GetMemory(w.id) }
+
 func (w *worker) GetKey(key string) (protocol.KeyState, error) { return w.service.store.GetState(key) }
 
 func (w *worker) MatchSettled(key string, id *protocol.StateID) (index protocol.Slot, isComplete, isMatch bool) {

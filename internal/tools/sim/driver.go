@@ -276,6 +276,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	if reply == nil {
 		d.operation.HandleError(call.slot, call.tag)
 	} else {
+		reply.OperationAge = owner.getUptime() - (d.deadline - timing.Deadline)
 		d.operation.HandleReply(call.slot, call.tag, reply)
 	}
 	d.reportResult()

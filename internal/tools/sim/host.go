@@ -27,6 +27,8 @@ func (h host) IsRebuilding() bool                { return h.isRebuilding }
 func (h host) GetCleanEpoch() protocol.Epoch     { return h.cleanEpoch }
 func (h host) GetClusterVersion() format.Version { return h.getClusterVersion() }
 
+func (h host) GetMemory() *protocol.PartitionMemory { return h.partitionMemory }
+
 func (h host) GetPosition() protocol.Position { return h.getPosition() }
 
 func (h host) GetCursor(peer protocol.NodeID) protocol.Position { return h.disk.cursors[peer] }

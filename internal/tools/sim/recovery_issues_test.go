@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -48,27 +47,6 @@ func TestKnownIssueTombstonesWaitForAStoppedServer(t *testing.T) {
 		require.True(s.t, s.tryChangeHolder(13, s.servers[14]))
 		s.waitUntil("the new holder has the tombstone", func() bool { return s.findMarkers(deletion) == allSlots })
 		s.waitForReclaim(allSlots)
-	})
-}
-
-// Slots 10 to 13 have not replied before the suspension, so only their deadlines are extended.
-func TestKnownIssueUndetectedSuspensionOutlastsACatchUp(t *testing.T) {
-	const suspension = 900 * time.Millisecond
-	runScript(t, func(s *script) {
-		late := s.hold(commitsTo(span(10, 13)))
-		s.hold(commitsTo(span(6, 9)), confirmsTo(allSlots), s.via(0, requestsTo(protocol.RequestRead, span(10, 13))), requestsTo(protocol.RequestReserve, span(10, 13)))
-		deletion := s.begin(0, requestDelete)
-		s.waitUntil("six slots have the tombstone", func() bool { return s.findMarkers(deletion) == span(0, 5) })
-		s.wipeDisks(only(0))
-		s.wait(suspension)
-		s.proxies[0].bootedAt += suspension
-		late.extendDeadlines(suspension)
-		s.waitForVoters(only(0))
-		late.deliver()
-		s.runUntil(time.Second, nil)
-		require.Equal(s.t, outcomeSuccess, deletion.outcome)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Nil(t, s.violation) })
-		s.violation = nil
 	})
 }
 

@@ -22,10 +22,6 @@ func TestKnownIssueWriteBackReplyMakesReadReturnFencedChange(t *testing.T) {
 	expectSeedViolation(t, 970982776, "PUT#12 a via p2 replaces the acknowledged PUT#17")
 }
 
-func TestKnownIssueAbandonedPutCountsNewerMarkersAsItsCommit(t *testing.T) {
-	expectSeedViolation(t, 970166914, "PUT#30 a via p0 replaces the acknowledged PUT#31")
-}
-
 // The client has disconnected before the renewal, but the refusal check still requires a success.
 func TestKnownIssueRefusalCheckRejectsAbandonedRenewal(t *testing.T) {
 	expectSeedViolation(t, 970973606, "DELETE#30 a via p0 was refused (the current state could not be committed)")

@@ -48,6 +48,9 @@ type memory struct {
 	// held holds the calls that wait for a join.
 	held []*call
 
+	// partitionMemory is nil while the server is down.
+	partitionMemory *protocol.PartitionMemory
+
 	knownMapVersion uint64
 	// mapAssignment is that of the newest map that has arrived, stored or not. It is nil before the first.
 	mapAssignment *protocol.Assignment
@@ -75,7 +78,7 @@ func newServer(c *cluster, index int) *server {
 func (s *server) start(partition *protocol.Partition) {
 	c := s.cluster
 	s.boot()
-	s.memory, s.faultAt = memory{isRebuilding: true}, c.now
+	s.memory, s.faultAt = memory{isRebuilding: true, partitionMemory: new(protocol.PartitionMemory)}, c.now
 	for _, r := range s.records {
 		s.sequence = max(s.sequence, r.sequence)
 	}
@@ -166,6 +169,9 @@ func (s *server) executeHeld(call *call) {
 func (s *server) executeRequest(call *call) {
 	request, k := &call.request, call.driver.key
 	status := s.admitRequest(request)
+	if status == protocol.StatusOK {
+		s.partitionMemory.RegisterReader(request, &s.disk.partition.Assignment)
+	}
 	switch {
 	case request.Kind.IsOneWay():
 		if status == protocol.StatusOK {
@@ -215,12 +221,14 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 	request, k := &call.request, call.driver.key
 	reply := new(protocol.Reply)
 	s.disk.partition.BeginReply(reply, request, status, s.getInstant())
+	reply.ReplicaState = s.partitionMemory.LimitReplicaState(reply.ReplicaState, reply.Epoch)
 	if s.disk.partition != nil && s.mapAssignment.MustForward(request.Epoch, reply.Epoch) {
 		s.cluster.counters.add("membership: server forwarded an unstored epoch")
 		reply.Assignment = s.mapAssignment
 	}
 	if state := &s.records[k.index].KeyState; status == protocol.StatusOK && !s.reportDigest(state, request, reply) {
 		state.Report(request, reply)
+		s.partitionMemory.ReportRegistrations(request, reply)
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, &request.Fetch, version, reply)
 			reply.LacksCopy = request.Fetch.AcceptsCopy && !s.cluster.config.streamsFragments && state.LacksCopy(s.disk.partition.Slot, version)

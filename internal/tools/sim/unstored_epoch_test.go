@@ -4,17 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // runAcceptedLossScript stalls the disks of 5 voters, accepts their loss and overwrites the key. Proxy 1 keeps the old map, and
 // gets the replies of those voters first. check gets that PUT, and a later, successful HEAD via proxy 1.
-func runAcceptedLossScript(t *testing.T, removedServersGetMap bool, check func(s *script, put, head *clientRequest)) {
+func runAcceptedLossScript(t *testing.T, removedServersGetMap, withdrawsVotes bool, check func(s *script, put, head *clientRequest)) {
 	runConfiguredScript(t, func(c *config) { c.spareCount = protocol.VoteQuorum }, func(s *script) {
 		s.put()
 		s.wait(time.Second)
@@ -22,6 +20,9 @@ func runAcceptedLossScript(t *testing.T, removedServersGetMap bool, check func(s
 		s.forEachHolder(failing, func(holder *server) {
 			holder.stalledUntil, down[holder.node] = s.now+time.Hour, true
 			s.controller.cutOff.put(&holder.process, !removedServersGetMap)
+			if withdrawsVotes {
+				holder.partitionMemory.WithdrawVotes(s.assignment.Epoch)
+			}
 		})
 		oldAssignment := s.assignment
 		s.updateMap(func(m *placement.Map) {
@@ -42,12 +43,10 @@ func runAcceptedLossScript(t *testing.T, removedServersGetMap bool, check func(s
 
 //mutation:requires a server forwards an epoch that it has not stored
 func TestReadWithTheOldMapIsCurrentAfterAnAcceptedLoss(t *testing.T) {
-	runAcceptedLossScript(t, true, func(s *script, put, head *clientRequest) { s.requireState(head, put, put) })
+	runAcceptedLossScript(t, true, false, func(s *script, put, head *clientRequest) { s.requireState(head, put, put) })
 }
 
-func TestKnownIssueRemovedServersWithTheOldMapVoteAfterAnAcceptedLoss(t *testing.T) {
-	runAcceptedLossScript(t, false, func(s *script, put, head *clientRequest) {
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, put.id, head.observedData) })
-		head.outcome = outcomeRefused // This excludes the read from the linearizability check.
-	})
+//mutation:requires a server that has withdrawn its votes counts for nothing
+func TestRemovedServersWithTheOldMapDoNotVoteAfterAnAcceptedLoss(t *testing.T) {
+	runAcceptedLossScript(t, false, true, func(s *script, put, head *clientRequest) { s.requireState(head, put, put) })
 }

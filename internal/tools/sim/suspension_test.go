@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// The scripts of this file share one schedule. Slot 0 and at most 8 others acknowledge a state to a coordinator, whose machine is then
+// suspended. Slot 0 loses its disk and catches up without the state. Four other slots never get it, so counting slot 0 would leave five
+// voters without it, which the votes check reports. The simulator's driver detects no suspension.
+
+// longSuspension covers the catch-up of two servers, one after the other.
+const longSuspension = 15 * time.Second
+
+// suspend stops p and its monotonic clock, and returns once it has resumed. It calls during at the start.
+func (s *script) suspend(p *process, duration time.Duration, during func()) {
+	s.t.Helper()
+	end := s.now + duration
+	p.pause(duration)
+	p.bootedAt += duration
+	during()
+	require.LessOrEqual(s.t, s.now, end, "the suspension has ended too early")
+	s.wait(end - s.now)
+}
+
+// loseDiskAndCatchUp returns when slots vote again.
+func (s *script) loseDiskAndCatchUp(slots protocol.SlotSet) {
+	s.t.Helper()
+	s.wipeDisks(slots)
+	s.waitForVoters(slots)
+}
+
+// beginWithSixAcknowledgements returns a change whose commit has reached only slots 0 to 5, and the rule that delays it for slots 10 to 13.
+func (s *script) beginWithSixAcknowledgements(kind requestKind) (change *clientRequest, late *rule) {
+	late = s.hold(s.via(0, commitsTo(span(10, 13))))
+	s.hold(s.via(0, commitsTo(span(6, 9))), s.via(0, confirmsTo(allSlots)))
+	return s.begin(0, kind), late
+}
+
+// requireTenHolders requires that r succeeds, and that each of the 10 slots which it could reach has its state.
+func (s *script) requireTenHolders(r *clientRequest, holders protocol.SlotSet) {
+	s.t.Helper()
+	s.requireOutcome(r, outcomeSuccess)
+	require.Equal(s.t, holders, holders&s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.State.ID.Covers(&s.key.returned) }))
+}
+
+// The suspension is shorter than a real coordinator detects. Slots 10 to 13 have not replied before it, so their deadlines are extended.
+//
+//mutation:requires a registration voids the replies of earlier boots
+//mutation:requires the reads of catch-up register its boot
+func TestChangeOutlastsACatchUpAfterAShortSuspension(t *testing.T) {
+	const suspension = 900 * time.Millisecond
+	runScript(t, func(s *script) {
+		s.hold(s.via(0, requestsTo(protocol.RequestRead, span(10, 13))), s.via(0, requestsTo(protocol.RequestReserve, span(10, 13))))
+		deletion, late := s.beginWithSixAcknowledgements(requestDelete)
+		s.waitUntil("six slots have the tombstone", func() bool { return s.findMarkers(deletion) == span(0, 5) })
+		s.suspend(&s.proxies[0].process, suspension, func() { s.wipeDisks(only(0)) })
+		late.extendDeadlines(suspension)
+		s.waitForVoters(only(0))
+		late.deliver()
+		s.requireTenHolders(deletion, span(0, 5)|span(10, 13))
+	})
+}
+
+// No source has the marker, so catch-up reads nothing.
+//
+//mutation:requires the scans of catch-up register its boot
+func TestChangeIsAcknowledgedLateByTheSourcesOfACatchUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		late := s.hold(s.via(0, commitsTo(span(1, 9))))
+		s.hold(s.via(0, commitsTo(span(10, 13))), confirmsTo(allSlots))
+		deletion := s.begin(0, requestDelete)
+		s.suspend(&s.proxies[0].process, longSuspension, func() { s.loseDiskAndCatchUp(only(0)) })
+		late.extendDeadlines(longSuspension)
+		late.deliver()
+		s.requireTenHolders(deletion, span(0, 9))
+	})
+}
+
+//mutation:requires a new boot stands for forgotten registrations
+func TestChangeOutlastsACatchUpWhoseSourcesRestart(t *testing.T) {
+	for _, kind := range []requestKind{requestPut, requestDelete, requestUpdateTags} {
+		t.Run(fmt.Sprint("kind", int(kind)), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				change, late := s.beginWithSixAcknowledgements(kind)
+				s.suspend(&s.proxies[0].process, longSuspension, func() {
+					s.loseDiskAndCatchUp(only(0))
+					s.restart(span(10, 13))
+				})
+				late.deliver()
+				s.requireTenHolders(change, span(0, 5)|span(10, 13))
+			})
+		})
+	}
+}
+
+//mutation:requires a registration voids the replies of earlier boots
+func TestAcceptOutlastsACatchUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		acceptsTo := func(slots protocol.SlotSet) matcher {
+			return func(m *message) bool {
+				return requestsTo(protocol.RequestBallot, slots)(m) && m.call.request.Consensus.Proposal != nil
+			}
+		}
+		late := s.hold(acceptsTo(span(1, 9)))
+		s.hold(acceptsTo(span(10, 13)))
+		commits := s.hold(commitsTo(allSlots))
+		s.beginIf(0, requestDelete, s.v1)
+		s.suspend(&s.proxies[0].process, longSuspension, func() { s.loseDiskAndCatchUp(only(0)) })
+		late.extendDeadlines(longSuspension)
+		late.release()
+		require.NotEmpty(s.t, commits.held, "the proposal is chosen")
+		require.Equal(s.t, span(0, 9), s.findSlots(func(_ *server, state *protocol.KeyState) bool {
+			return state.Consensus != nil && state.Consensus.Proposal != nil
+		}))
+	})
+}
+
+// beginReadOfNineMarkers returns a HEAD that has seen an unconfirmed tombstone on slots 0 to 8, and has yet to reach slot 9. The rules delay
+// its first request and the commit to that slot. Catch-up of slot 0 then gets the votes of slots 9 to 13 first.
+func (s *script) beginReadOfNineMarkers() (head *clientRequest, lateRead, lateCommit *rule) {
+	lateCommit = s.hold(s.via(0, commitsTo(only(9))))
+	s.interrupt(requestDelete, allSlots, span(0, 9))
+	lateRead = s.hold(s.via(1, requestsTo(protocol.RequestRead, only(9))))
+	s.hold(s.via(1, requestsTo(protocol.RequestRead, span(10, 13))))
+	s.hold(func(m *message) bool {
+		return requestsTo(protocol.RequestRead, span(1, 8))(m) && m.call.driver.owner == &s.getHolder(0).process
+	})
+	return s.begin(1, requestHead), lateRead, lateCommit
+}
+
+// requireNoReturnFromNineMarkers requires that head, if it has returned the tombstone, has left that on 10 slots.
+func (s *script) requireNoReturnFromNineMarkers(head *clientRequest) {
+	s.t.Helper()
+	s.waitUntil("the read ends", func() bool { return head.outcome != outcomePending })
+	tombstones := s.findSlots(func(_ *server, state *protocol.KeyState) bool {
+		return state.State.Marker != nil && !state.State.IsLive()
+	})
+	require.True(s.t, head.outcome != outcomeNotFound || tombstones.Count() >= commitQuorum, "tombstones=%s", formatSlots(tombstones))
+}
+
+//mutation:requires a registration voids the replies of earlier boots
+func TestReadOutlastsACatchUp(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.wait(time.Minute) // A read tells the boots of slot 0 apart by their uptimes.
+		head, lateRead, lateCommit := s.beginReadOfNineMarkers()
+		s.suspend(&s.proxies[1].process, longSuspension, func() { s.loseDiskAndCatchUp(only(0)) })
+		lateCommit.extendDeadlines(2 * longSuspension)
+		lateCommit.release()
+		lateRead.release()
+		s.requireOutcome(head, outcomeNotFound)
+		s.requireNoReturnFromNineMarkers(head)
+	})
+}
+
+//mutation:requires a server that restarts late in a read is no holder
+func TestReadOutlastsACatchUpWhoseSourceRestarts(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.wait(2 * timing.Deadline)
+		head, lateRead, _ := s.beginReadOfNineMarkers()
+		s.hold(s.via(1, requestsTo(protocol.RequestRead, only(0))))
+		s.suspend(&s.proxies[1].process, 2500*time.Millisecond, func() { s.wipeDisks(only(0)) })
+		s.waitForVoters(only(0))
+		s.restart(only(9))
+		lateRead.release()
+		s.requireNoReturnFromNineMarkers(head)
+	})
+}
