@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -19,9 +18,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -32,11 +29,13 @@ import (
 )
 
 // etcd's database has no checksums. A revision is immutable, so each member records the checksums of its latest one in a
-// file, and verifies that revision again before it records the next.
+// file, and verifies that revision again before it records the next. integrity_replay.go verifies the changes that follow it.
 
 const (
 	// checksumsFileName is in etcd's directory, so that it lasts as long as the database that it describes.
 	checksumsFileName = "CHECKSUMS"
+	// verdictFileName, in the same directory, holds the error of a comparison with the other members.
+	verdictFileName = "DAMAGED"
 	// minVerificationInterval applies while the revision changes, and idleVerificationInterval otherwise.
 	minVerificationInterval  = 100 * time.Millisecond
 	idleVerificationInterval = time.Second
@@ -53,6 +52,8 @@ type revisionChecksums struct {
 	Checksums []uint32 `json:"checksums"`
 	// ConsistentIndex, unless 0, is an index of the raft log at which the database has Revision.
 	ConsistentIndex uint64 `json:"consistent_index,omitempty"`
+	// Leases has the IDs of the leases at ConsistentIndex. It is nil below version 4, and the later changes are then not verified.
+	Leases []int64 `json:"leases,omitzero"`
 }
 
 func computeEntryChecksum(entry *mvccpb.KeyValue) uint32 {
@@ -107,69 +108,88 @@ func (r *revisionChecksums) verifyResponse(request, response any) (err error) {
 
 // databaseVerifier detects damage to the database of one member.
 type databaseVerifier struct {
-	path   string
-	latest atomic.Pointer[revisionChecksums]
+	// directory is that of etcd.
+	directory string
+	latest    atomic.Pointer[revisionChecksums]
 	// storedRevision is that of the file.
 	storedRevision int64
-	// failures receives the error with which the member must stop.
+	// failures receives the error with which the member must stop, from runVerifications and from recordVerdict.
 	failures   chan error
 	logLimiter rate.Sometimes
 }
 
 func newDatabaseVerifier(etcdDirectory string) *databaseVerifier {
-	v := &databaseVerifier{path: filepath.Join(etcdDirectory, checksumsFileName), failures: make(chan error, 1), logLimiter: rate.Sometimes{Interval: time.Minute}}
+	v := &databaseVerifier{directory: etcdDirectory, failures: make(chan error, 2), logLimiter: rate.Sometimes{Interval: time.Minute}}
 	v.latest.Store(new(revisionChecksums))
 	return v
 }
 
-// readConsistentIndex returns the index of the last raft entry that a stopped member has applied to its database.
-// It returns 0 for a database that it cannot open, which etcd then creates or reports.
-func readConsistentIndex(etcdDirectory string) (index uint64) {
-	file, err := bbolt.Open(datadir.ToBackendFileName(etcdDirectory), 0, &bbolt.Options{ReadOnly: true, Timeout: requestTimeout})
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	_ = file.View(func(transaction *bbolt.Tx) error {
-		if bucket := transaction.Bucket(schema.Meta.Name()); bucket != nil {
-			if value := bucket.Get(schema.MetaConsistentIndexKeyName); len(value) == 8 {
-				index = binary.BigEndian.Uint64(value)
-			}
-		}
-		return nil
-	})
-	return index
+func (v *databaseVerifier) getChecksumsPath() string {
+	return filepath.Join(v.directory, checksumsFileName)
 }
 
-// loadChecksums ignores a file that is damaged, or newer than store, as in a copy of a running member's directory. It fails if
-// store has lost a revision that raft will not apply again. initialIndex is the result of readConsistentIndex before the start.
-func (v *databaseVerifier) loadChecksums(store mvcc.KV, initialIndex uint64) error {
+// loadChecksums precedes the start of etcd, and verifies the changes that follow the recorded revision. It ignores a file that
+// is damaged, or newer than the database, as in a copy of a running member's directory.
+func (v *databaseVerifier) loadChecksums() error {
+	if verdict, err := os.ReadFile(filepath.Join(v.directory, verdictFileName)); err == nil {
+		return v.addRecoveryInstructions(fmt.Errorf("%w, as an earlier run has found: %q", errDatabaseDamaged, verdict))
+	}
+	data, err := os.ReadFile(v.getChecksumsPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	var stored *revisionChecksums
-	data, err := os.ReadFile(v.path)
 	if err == nil {
 		stored, err = decodeJSON[revisionChecksums]([]byte(checksumsFileName), data)
 	}
-	if revision := store.Rev(); err == nil && stored.Revision > revision {
-		err = fmt.Errorf("%s has revision=%d and the database has revision=%d", checksumsFileName, stored.Revision, revision)
-		if stored.ConsistentIndex != 0 && initialIndex >= stored.ConsistentIndex {
-			return v.addRecoveryInstructions(fmt.Errorf("%w: %w", errDatabaseDamaged, err))
-		}
-	}
 	if err == nil {
-		v.storedRevision = stored.Revision
-		v.latest.Store(stored)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		// The database may reach the file's revision with other changes.
-		slog.Warn("discarding the checksums of the control database", "error", errors.Join(err, os.Remove(v.path)))
+		err = v.checkStoppedDatabase(stored)
 	}
+	switch {
+	case errors.Is(err, errDatabaseDamaged):
+		return v.addRecoveryInstructions(err)
+	case errors.Is(err, errReplayImpossible):
+		slog.Warn("only the other members can verify the latest changes of the control database", "error", err)
+	case err != nil:
+		// The database may reach the file's revision with other changes.
+		slog.Warn("discarding the checksums of the control database", "error", errors.Join(err, os.Remove(v.getChecksumsPath())))
+		return nil
+	}
+	v.storedRevision = stored.Revision
+	v.latest.Store(stored)
 	return nil
 }
 
-func (v *databaseVerifier) addRecoveryInstructions(err error) error {
-	return fmt.Errorf("%w: remove %s, and add the member again or restore a backup", err, filepath.Dir(v.path))
+// checkStoppedDatabase returns nil if the database has the revision of stored, followed by the right changes.
+func (v *databaseVerifier) checkStoppedDatabase(stored *revisionChecksums) error {
+	return viewStoppedDatabase(v.directory, func(view *bbolt.Tx) error {
+		position := readPosition(view)
+		mismatch := fmt.Errorf("%s has revision=%d consistent_index=%d, and the database has revision=%d consistent_index=%d",
+			checksumsFileName, stored.Revision, stored.ConsistentIndex, position.revision, position.consistentIndex)
+		hasRevision, hasIndex := position.revision >= stored.Revision, position.consistentIndex >= stored.ConsistentIndex
+		switch {
+		case !hasRevision && (!hasIndex || stored.ConsistentIndex == 0):
+			return mismatch
+		case hasRevision && stored.Leases == nil:
+			return nil
+		case hasRevision != hasIndex:
+			// Raft would not apply a lost revision again, or would apply a request twice.
+			return fmt.Errorf("%w: %w", errDatabaseDamaged, mismatch)
+		}
+		return verifyLaterChanges(v.directory, view, stored)
+	})
 }
 
-// readAllKeys reads the current revision if revision is 0.
+func (v *databaseVerifier) addRecoveryInstructions(err error) error {
+	return fmt.Errorf("%w: remove %s, and add the member again or restore a backup", err, v.directory)
+}
+
+// recordVerdict stops the member, and keeps it from starting again, since no check at its start would find the damage.
+func (v *databaseVerifier) recordVerdict(damage error) {
+	err := fsutil.WriteFile(filepath.Join(v.directory, verdictFileName), []byte(damage.Error()), 0o600)
+	v.failures <- v.addRecoveryInstructions(errors.Join(damage, err))
+}
+
 func readAllKeys(store mvcc.KV, revision int64) (*mvcc.RangeResult, error) {
 	return store.Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{Rev: revision})
 }
@@ -177,12 +197,20 @@ func readAllKeys(store mvcc.KV, revision int64) (*mvcc.RangeResult, error) {
 // verifyDatabase compares the database of server with the latest checksums, and then records those of its current revision.
 func (v *databaseVerifier) verifyDatabase(server *etcdserver.EtcdServer) error {
 	store, latest := server.KV(), v.latest.Load()
-	current, err := readAllKeys(store, 0)
-	if err != nil {
+	position := databasePosition{revision: store.Rev()}
+	if position.revision != v.storedRevision {
+		// After a crash, the database must have the file's revision.
+		viewCommit(server.Backend(), func(view databaseView) { position = readPosition(view) })
+	}
+	current, err := readAllKeys(store, position.revision)
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return nil // A compaction has overtaken this verification, and changed the revision for the next.
+	} else if err != nil {
 		return err
 	}
 	// Only the recorded revision shows that a key is missing. Its read fails after a compaction.
-	if err = latest.verifyRange(current, current.Rev); err == nil && latest.Revision != 0 && latest.Revision != current.Rev {
+	err = latest.verifyRange(current, position.revision)
+	if err == nil && latest.Revision != 0 && latest.Revision != position.revision {
 		if recorded, readError := readAllKeys(store, latest.Revision); readError == nil {
 			err = latest.verifyRange(recorded, latest.Revision)
 		}
@@ -190,27 +218,31 @@ func (v *databaseVerifier) verifyDatabase(server *etcdserver.EtcdServer) error {
 	if err != nil {
 		return v.addRecoveryInstructions(err)
 	}
-	if current.Rev != v.storedRevision && slices.ContainsFunc(current.KVs, requiresVersion3) {
-		v.recordChecksums(server, current)
+	if position.revision != v.storedRevision && requiresVersion(current, format.Version3) {
+		v.recordChecksums(position, current)
 	}
 	return nil
 }
 
-func requiresVersion3(entry mvccpb.KeyValue) bool {
-	return string(entry.Key) == versionKey && string(entry.Value) >= formatSortableNumber(uint64(format.Version3))
+// requiresVersion reports whether the required version among keys is at least version.
+func requiresVersion(keys *mvcc.RangeResult, version format.Version) bool {
+	return slices.ContainsFunc(keys.KVs, func(entry mvccpb.KeyValue) bool {
+		return string(entry.Key) == versionKey && string(entry.Value) >= formatSortableNumber(uint64(version))
+	})
 }
 
 // recordChecksums only logs a failure, which leaves the file of an earlier revision.
-func (v *databaseVerifier) recordChecksums(server *etcdserver.EtcdServer, current *mvcc.RangeResult) {
-	next := &revisionChecksums{Revision: current.Rev}
+func (v *databaseVerifier) recordChecksums(position databasePosition, current *mvcc.RangeResult) {
+	next := &revisionChecksums{Revision: position.revision, ConsistentIndex: position.consistentIndex}
+	if requiresVersion(current, format.Version4) {
+		next.Leases = position.leases
+	}
 	for index := range current.KVs {
 		next.Checksums = append(next.Checksums, computeEntryChecksum(&current.KVs[index]))
 	}
 	slices.Sort(next.Checksums)
-	v.latest.Store(new(*next))
-	server.KV().Commit() // After a crash, the database must have the file's revision.
-	next.ConsistentIndex, _ = schema.ReadConsistentIndex(server.Backend().ReadTx())
-	if err := fsutil.WriteFile(v.path, []byte(encodeWithChecksum(checksumsFileName, next, format.Version3)), 0o600); err != nil {
+	v.latest.Store(next)
+	if err := fsutil.WriteFile(v.getChecksumsPath(), []byte(encodeWithChecksum(checksumsFileName, next, format.Version3)), 0o600); err != nil {
 		v.logLimiter.Do(func() { slog.Warn("cannot write the checksums of the control database", "error", err) })
 		return
 	}
@@ -227,7 +259,8 @@ func (v *databaseVerifier) runVerifications(server *etcdserver.EtcdServer) {
 			isStopping = true
 		case <-time.After(delay):
 		}
-		if delay = minVerificationInterval; server.KV().Rev() == revision && time.Since(started) < idleVerificationInterval {
+		delay = minVerificationInterval
+		if server.KV().Rev() == revision && time.Since(started) < idleVerificationInterval {
 			continue
 		}
 		started, revision = time.Now(), server.KV().Rev()

@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"math"
 	"os"
 	"path/filepath"
@@ -23,7 +22,6 @@ import (
 	"go.uber.org/zap"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/testutil/knownissue"
 )
 
 func (m *testMember) getEtcdDirectory() string { return filepath.Join(m.options.Directory, "etcd") }
@@ -70,18 +68,21 @@ func flipLastDigit(entry *mvccpb.KeyValue) {
 	entry.Value[bytes.LastIndexAny(entry.Value, "0123456789")] ^= 1
 }
 
+// damageCases change one bit of the latest revision of key.
+var damageCases = map[string]struct {
+	key    string
+	damage func(*mvccpb.KeyValue)
+}{
+	"log sequence":        {logSequenceKey, flipLastDigit},
+	"settings":            {settingsKey, flipLastDigit},
+	"bucket of version 2": {bucketPrefix + "tiles", flipLastDigit},
+	"etcd version":        {logSequenceKey, func(entry *mvccpb.KeyValue) { entry.Version ^= 4 }},
+	"etcd revision":       {catalogRevisionKey, func(entry *mvccpb.KeyValue) { entry.ModRevision ^= 64 }},
+	"key prefix":          {bucketPrefix + "tiles", func(entry *mvccpb.KeyValue) { entry.Key[1] ^= 1 }},
+}
+
 func TestMemberWithADamagedDatabaseDoesNotStart(t *testing.T) {
-	for name, test := range map[string]struct {
-		key    string
-		damage func(*mvccpb.KeyValue)
-	}{
-		"log sequence":        {logSequenceKey, flipLastDigit},
-		"settings":            {settingsKey, flipLastDigit},
-		"bucket of version 2": {bucketPrefix + "tiles", flipLastDigit},
-		"etcd version":        {logSequenceKey, func(entry *mvccpb.KeyValue) { entry.Version ^= 4 }},
-		"etcd revision":       {catalogRevisionKey, func(entry *mvccpb.KeyValue) { entry.ModRevision ^= 64 }},
-		"key prefix":          {bucketPrefix + "tiles", func(entry *mvccpb.KeyValue) { entry.Key[1] ^= 1 }},
-	} {
+	for name, test := range damageCases {
 		t.Run(name, func(t *testing.T) {
 			c := startLoggingCluster(t)
 			require.NoError(t, c.putInOutbox(catalog.Bucket{Name: "tiles"}))
@@ -168,7 +169,12 @@ func TestMissingKeyIsDetectedAfterALaterWrite(t *testing.T) {
 func (c *testCluster) crashAfterChange(change func()) {
 	member := c.members[0]
 	var checksums []byte
-	waitUntil(c.t, "the checksums", func() bool { checksums, _ = os.ReadFile(member.getChecksumsPath()); return checksums != nil })
+	revision := member.server.etcd.Server.KV().Rev()
+	waitUntil(c.t, "the checksums", func() bool {
+		checksums, _ = os.ReadFile(member.getChecksumsPath())
+		recorded, err := decodeJSON[revisionChecksums]([]byte(checksumsFileName), checksums)
+		return err == nil && recorded.Revision >= revision
+	})
 	change()
 	member.stop()
 	require.NoError(c.t, os.WriteFile(member.getChecksumsPath(), checksums, 0o600))
@@ -182,32 +188,6 @@ func TestMemberStartsWithTheChecksumsOfACompactedRevision(t *testing.T) {
 		require.NoError(t, c.members[0].server.discardHistory(t.Context()))
 	})
 	require.NoError(t, c.members[0].checkStart(t))
-}
-
-func TestKnownIssueDamageToTheLastWriteBeforeACrashIsAccepted(t *testing.T) {
-	c := startLoggingCluster(t)
-	var entry mvccpb.KeyValue
-	c.crashAfterChange(func() {
-		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: "tiles"}))
-		entry = c.readEntry(logSequenceKey)
-	})
-	c.damageEntry(entry, flipLastDigit)
-	err := c.members[0].checkStart(t)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errDatabaseDamaged) })
-}
-
-func TestKnownIssueDamagedConsistentIndexIsAccepted(t *testing.T) {
-	member := startLoggingCluster(t).members[0]
-	member.stop()
-	damagedIndex := readConsistentIndex(member.getEtcdDirectory()) ^ 1<<40
-	file, err := bbolt.Open(datadir.ToBackendFileName(member.getEtcdDirectory()), 0, nil)
-	require.NoError(t, err)
-	require.NoError(t, file.Update(func(transaction *bbolt.Tx) error {
-		return transaction.Bucket(schema.Meta.Name()).Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, damagedIndex))
-	}))
-	require.NoError(t, file.Close())
-	err = member.checkStart(t)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errDatabaseDamaged) })
 }
 
 func TestSoleMemberStartsWithAnEmptyWAL(t *testing.T) {

@@ -89,7 +89,9 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, verifier.filterResponse)}
 	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials, openLog: options.OpenLog}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
-	initialIndex := readConsistentIndex(config.Dir)
+	if err := verifier.loadChecksums(); err != nil {
+		return nil, err
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start control member %s: %w", options.Name, err)
@@ -102,9 +104,7 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 		}
 	})
 	filter.local = database{etcd: v3client.New(etcd.Server)}
-	if filter.startError = verifier.loadChecksums(etcd.Server.KV(), initialIndex); filter.startError == nil {
-		filter.startError = verifier.verifyDatabase(etcd.Server)
-	}
+	filter.startError = verifier.verifyDatabase(etcd.Server)
 	close(filter.started)
 	s.etcd, s.local = etcd, filter.local
 	if filter.startError != nil {
@@ -177,6 +177,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	tasks.Go(func() { s.maintainSpace(ctx) })
 	tasks.Go(func() { s.runUpgrade(ctx) })
+	tasks.Go(func() { s.runComparisons(ctx) })
 	tasks.Go(func() { s.local.logActions(ctx) })
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()

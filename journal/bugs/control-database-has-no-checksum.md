@@ -16,7 +16,23 @@
 **Cost.** A member reads its keys once a second. After a write it reads them twice and syncs the database and the file, at most 10 times a second and for a tenth of its time.
 A damaged member stops, even if the key does not matter, and must be replaced.
 
-**Open.** A write gets its checksum about 0.1 s after its commit, and later on a slow disk. Damage before that, or after a crash in that time, is not detected.
-Closing that gap needs a checksum inside etcd's own transaction. A new member also trusts the keys that it receives.
+## The last write before a crash
 
-**Tests.** `TestMemberWithADamagedDatabaseDoesNotStart`, `TestRunningMemberWithholdsADamagedKeyAndStops`, and the expected failure `TestKnownIssueDamageToTheLastWriteBeforeACrashIsAccepted`.
+A write gets its checksum about 0.1 s after its commit. After a crash in that time, damage to the write was not detected, and neither was [a damaged consistent index](member-loses-its-last-revision.md).
+
+**Fix.** From version 4, the file describes exactly one commit, with its leases. A starting member applies the later requests of its WAL to a temporary copy of that commit, with etcd's own transaction code, and compares the result with its database byte by byte. The members also compare their `HashKV` every 5 s, which covers a database that the leader has sent.
+
+| Alternative | Fault |
+|---|---|
+| A checksum in every value, and a sum of the catalog in each of its transactions | This was the plan. It detects neither a damaged `ModRevision` nor a lost revision outside the catalog, which two existing tests require, so the file would have stayed too. It misses the consistent index of a sole member, and every value needs a migration |
+| A checksum that the member adds to etcd's own commit | The embedded server has no hook for it |
+| Rolling the database back to the file, so that raft applies the rest again | It repairs the damage, but edits etcd's database, and fails after each raft snapshot |
+| `HashKV` alone | A sole member has no peer, and a damaged member serves until the first comparison |
+
+The first version read the revision, the index and the leases one after the other, which do not belong to one commit while writes arrive. Only the transaction behind `Backend.Snapshot` sees no uncommitted change.
+
+**Cost.** A start reads the WAL since the last raft snapshot and copies the live keys once. The replay depends on internal packages of etcd, so an upgrade of etcd must pass its tests.
+
+**Limit.** The replay is skipped if a snapshot from the leader, a compaction up to the current revision or a space alarm falls into the 0.1 s before the crash. Only the comparison then detects damage to those writes, and it needs three members.
+
+**Tests.** `TestMemberWithADamagedDatabaseDoesNotStart`, `TestRunningMemberWithholdsADamagedKeyAndStops`, `TestDamageToTheLastWriteBeforeACrashIsDetected`, `TestReplayRepeatsLeasesConditionsAndSnapshots` and `TestMemberThatTwoOthersContradictStopsAndDoesNotStart`.

@@ -13,5 +13,5 @@ It reads the index before etcd starts, because an election in an older copy rais
 
 **Tests.** `TestMemberThatHasLostItsLastRevisionDoesNotStart`, and `TestMemberStartsFromACopyWithNewerChecksums` for the opposite case.
 
-**Open.** A flipped bit in the consistent index itself is not detected: `TestKnownIssueDamagedConsistentIndexIsAccepted`. etcd skips the raft entries up to a raised index, and applies those after a lowered one again.
-The index in `CHECKSUMS` is no bound, because an undamaged database is ahead of it after a crash and behind it in a copy. An exact check needs a checksum in etcd's own transaction.
+**A damaged index.** A flipped bit in the consistent index itself was not detected at first. etcd skips the raft entries up to a raised index, and applies those after a lowered one again. The index in `CHECKSUMS` is no bound, because an undamaged database is ahead of it after a crash and behind it in a copy.
+[The replay of the WAL](control-database-has-no-checksum.md#the-last-write-before-a-crash) now detects every index that selects other changes. `TestEveryFlippedBitOfTheConsistentIndexIsDetected` flips all 64 bits.
