@@ -414,9 +414,9 @@ func TestRepeatedConditionalCompletionFencesAFailedChange(t *testing.T) {
 		lost := s.hold(s.via(0, commitsTo(span(6, 13))))
 		lateCommits := s.failWithCommitsInFlight(requestDelete)
 		lost.discard()
+		s.eraseReservations() // With a reservation, the retry would also raise a fence in a ballot of its own.
 		ownCommits := s.hold(s.via(1, ofKey(s.key, commitsTo(span(0, 9)))))
 		_, write := s.beginCompletionIf(1, base)
-		s.wait(minReservationWait)
 		s.crashProxy(1)
 		ownCommits.discard()
 		lateCommits.release()

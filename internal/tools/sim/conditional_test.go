@@ -118,9 +118,10 @@ func TestMarkerOfConditionalPutReachesOneSlot(t *testing.T) {
 //mutation:requires the base is read after the promises
 func TestCommitBetweenCheckAndPrepare(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.proxies[1].wallSkew = time.Minute
+		s.stepServerClocks(time.Minute) // The held ballot then outbids the later one.
 		prepares := s.hold(s.via(1, preparesTo(allSlots)))
 		second := s.beginIf(1, requestPut, s.v1)
+		s.stepServerClocks(-time.Minute)
 		first := s.requireOutcome(s.beginIf(0, requestPut, s.v1), outcomeSuccess)
 		prepares.release()
 		s.requireOutcome(second, outcomeMismatch)
@@ -180,6 +181,7 @@ func TestUnfinishedPutCoversTheChosenProposal(t *testing.T) {
 		commits := s.hold(s.via(1, commitsTo(allSlots)))
 		first := s.beginIf(1, requestPut, s.v1)
 		s.interrupt(requestPut, allSlots, span(4, 9))
+		s.eraseReservations() // A reservation would delay the second ballot beyond the end of the first.
 		s.hold(s.via(0, readsTo(span(4, 9))), s.via(0, preparesTo(span(0, 3))))
 		second := s.beginIf(0, requestPut, s.v1)
 		s.wait(replyTimeout + 500*time.Millisecond) // Its survey of the unfinished PUT times out.
@@ -194,8 +196,9 @@ func TestUnfinishedPutCoversTheChosenProposal(t *testing.T) {
 func TestPromisesOutliveRestoredDisks(t *testing.T) {
 	runScript(t, func(s *script) {
 		before := s.now
-		s.proxies[0].wallSkew = time.Hour
+		s.stepServerClocks(time.Hour)
 		s.abandonProposal(requestDelete, s.v1, only(13), 0)
+		s.stepServerClocks(-time.Hour)
 		s.stop(only(13))
 		for _, slots := range []protocol.SlotSet{span(0, 3), span(4, 7), span(8, 11), only(12)} {
 			s.restoreDisks(slots, before)
@@ -325,9 +328,13 @@ func TestTagUpdateBetweenCheckAndCommitOfExpiry(t *testing.T) {
 //mutation:requires a guard counts only on a server without newer metadata
 func TestTagUpdateMeetsNoGuard(t *testing.T) {
 	runScript(t, func(s *script) {
-		lost := s.hold(s.via(1, commitsTo(span(6, 9))), s.via(0, readsTo(span(0, 5))), s.via(0, requestsTo(protocol.RequestBallot, span(10, 13))))
+		// The expiry still needs their clocks, which it gets without a description of their state.
+		baseReads := func(m *message) bool { return readsTo(span(0, 5))(m) && m.call.request.Describe }
+		lost := s.hold(s.via(1, commitsTo(span(6, 9))), s.via(0, baseReads), s.via(0, requestsTo(protocol.RequestBallot, span(10, 13))))
 		lateCommits, tombstones := s.hold(s.via(1, commitsTo(span(10, 13)))), s.hold(s.via(0, commitsTo(allSlots)))
-		update, expiry := s.begin(1, requestUpdateTags), s.beginExpiry(0)
+		update := s.begin(1, requestUpdateTags)
+		s.eraseReservations() // The expiry would yield to the reservation before it sets a guard.
+		expiry := s.beginExpiry(0)
 		s.wait(300 * time.Millisecond)
 		lateCommits.release()
 		s.requireOutcome(update, outcomeSuccess)

@@ -198,8 +198,9 @@ func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
 func TestPutAfterReclaimOfTombstoneFromFuture(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
-		s.proxies[1].wallSkew = 24 * time.Hour
+		s.stepServerClocks(24 * time.Hour)
 		s.change(1, requestDelete)
+		s.stepServerClocks(-24 * time.Hour)
 		s.raiseFloors()
 		s.stop(only(13))
 		s.waitForReclaim(span(0, 12))

@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
 
 //mutation:requires a change in a known outage waits for 10 replies
 func TestChangeInKnownOutageLeavesObjectReadable(t *testing.T) {
@@ -10,6 +16,7 @@ func TestChangeInKnownOutageLeavesObjectReadable(t *testing.T) {
 			markDown := func(holder *server) { s.proxies[0].slow.put(&holder.process, true) }
 			s.forEachHolder(span(0, 4), markDown)
 			s.requireOutcome(s.begin(0, kind), outcomeRefused)
+			require.Zero(s.t, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.Consensus != nil }), "the change has left a reservation")
 			s.requireState(s.begin(1, requestHead), s.v1, s.v1)
 
 			// An outdated mark refuses nothing.

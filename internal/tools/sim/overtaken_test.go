@@ -10,14 +10,19 @@ import (
 )
 
 // runAfterFailedChange calls body failedChangeWindow after a PUT, and in another run a DELETE, has failed with its
-// marker on slots.
+// marker on slots. A change that failed below cluster version 3 has left no reservation.
 func runAfterFailedChange(t *testing.T, slots protocol.SlotSet, body func(s *script, failed *clientRequest)) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
-		runScript(t, func(s *script) {
-			failed := s.interrupt(kind, allSlots, slots)
-			s.wait(failedChangeWindow + time.Millisecond)
-			body(s, failed)
-		})
+		for _, hasReservation := range []bool{true, false} {
+			runScript(t, func(s *script) {
+				failed := s.interrupt(kind, allSlots, slots)
+				if !hasReservation {
+					s.eraseReservations()
+				}
+				s.wait(failedChangeWindow + time.Millisecond)
+				body(s, failed)
+			})
+		}
 	}
 }
 

@@ -35,8 +35,7 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 		for _, full := range []protocol.SlotSet{span(0, 4), span(9, 13)} {
 			runScript(t, func(s *script) {
 				s.loseFragments(only(6))
-				s.forEachHolder(full, func(holder *server) { holder.isDiskFull = true })
-				s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
+				s.failDeleteOnFullDisks(full)
 				// Until the fifth vote for V1 arrives, only the tombstone is current, and its write-backs fail.
 				late := s.hold(s.via(1, repliesFrom(only(full.GetLowest()))))
 				read := s.begin(1, kind)
@@ -50,8 +49,7 @@ func TestReadAfterDeleteThatFailedOnFullDisks(t *testing.T) {
 //mutation:requires a late write-back yields to a committed target
 func TestReadDoesNotAwaitALateWriteBackOnceTheOlderVersionIsCurrent(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.forEachHolder(span(0, 4), func(holder *server) { holder.isDiskFull = true })
-		s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
+		s.failDeleteOnFullDisks(span(0, 4))
 		s.hold(s.via(1, commitsTo(only(0))))
 		fifthVote := s.hold(s.via(1, repliesFrom(only(4))))
 		get := s.begin(1, requestConditionalGet)
@@ -66,8 +64,7 @@ func TestReadsAfterDeleteThatFailedOnFullDisksWithLateReplies(t *testing.T) {
 	configure := func(c *config) { c.usesFastReads, c.copyRefusalRate, c.spareVotes, c.noCopyHintRate = true, 1, 1, 0.3 }
 	runConfiguredScript(t, configure, func(s *script) {
 		v1 := s.put()
-		s.forEachHolder(s.drawSlots(5), func(holder *server) { holder.isDiskFull = true })
-		s.requireOutcome(s.begin(0, requestDelete), outcomeRefused)
+		s.failDeleteOnFullDisks(s.drawSlots(5))
 		s.config.stragglerRate, s.config.maxStragglerDelay, s.config.wrongHintRate = 0.3, 64*time.Millisecond, 0.3
 		for range 100 {
 			s.requireState(s.begin(1, drawOne(s.random, requestGet, requestConditionalGet)), v1, v1)
@@ -113,6 +110,15 @@ func TestOneReadCommitsUnfinishedVersionBesideUnrebuildableOne(t *testing.T) {
 		s.hold(s.via(1, repliesFrom(span(10, 13))))
 		s.requireState(s.begin(1, requestGet), v2, v2)
 	})
+}
+
+// failDeleteOnFullDisks fills the disks of slots between the reservation and the commit of a DELETE.
+func (s *script) failDeleteOnFullDisks(slots protocol.SlotSet) {
+	commits := s.hold(commitsTo(allSlots))
+	deletion := s.begin(0, requestDelete)
+	s.forEachHolder(slots, func(holder *server) { holder.isDiskFull = true })
+	commits.release()
+	s.requireOutcome(deletion, outcomeRefused)
 }
 
 // runProbeScript is runScript with voters that verify only for a probe.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ecstore/internal/protocol"
 )
 
@@ -14,7 +16,8 @@ func runWithFastClock(t *testing.T, slots protocol.SlotSet, kind, laterKind requ
 		s.config.rotatesSlots, s.proxies[0].wallSkew = false, time.Minute
 		s.forEachHolder(slots, func(holder *server) { holder.wallSkew = time.Minute })
 		s.setLag(allSlots&^slots, 2*time.Millisecond)
-		s.interrupt(kind, allSlots, span(0, 1))
+		failed := s.interrupt(kind, allSlots, span(0, 1))
+		require.LessOrEqual(s.t, time.Duration(failed.sentID.GetLatestTime().Nanos()), wallEpoch+s.now, "the change is dated in the future")
 		s.stop(span(0, 1))
 		s.wait(failedChangeWindow)
 		later := s.change(1, laterKind)
