@@ -82,9 +82,9 @@ type Write struct {
 	copySlot    Slot
 	// defersCommit leaves the commit to a ConditionalChange.
 	defersCommit bool
-	// isProposed is set once that has sent the version in an accept. movedSinceProposal holds the slots that have changed their server since.
-	isProposed         bool
-	movedSinceProposal SlotSet
+	// isProposed is set once that has sent the version in an accept. changedSinceProposal holds the slots whose server has been replaced or restarted since.
+	isProposed           bool
+	changedSinceProposal SlotSet
 }
 
 // Init prepares w, which may have been used before, for Start.
@@ -163,7 +163,7 @@ func (w *Write) followReroute() {
 	changed := w.reroute()
 	w.discardVotes(changed)
 	if w.isProposed && w.options.NeedsAllSlots && !mutation.IsDisabled("a proposed completion needs no link on a new holder") {
-		w.movedSinceProposal |= changed
+		w.changedSinceProposal |= changed
 	}
 	for slot := range changed.All() {
 		if w.committing && mutation.IsDisabled("success counts no fragment of a replaced server") {
@@ -233,6 +233,9 @@ func (w *Write) resendLostFragments(slot Slot, reply *Reply) {
 func (w *Write) resendAfterRestart(slot Slot, reply *Reply) {
 	if lost := w.landed[slot]; w.boots[slot] != reply.Clock.Boot && w.options.Placements == nil && !w.done {
 		w.landed[slot] = 0
+		if w.isProposed && w.options.NeedsAllSlots && !mutation.IsDisabled("a proposed completion needs no link on a restarted server") {
+			w.changedSinceProposal.Add(slot)
+		}
 		for index := range lost.All() {
 			w.sendFragment(slot, index)
 		}
@@ -307,8 +310,8 @@ func (w *Write) hasLanded() bool {
 		// These fragments cannot be handed off. Their losses since the start of the commit are among the four.
 		return w.landed.SurvivesTwoLosses()
 	case w.options.NeedsAllSlots:
-		// A copy cannot replace a proposal that may be chosen, so a move after the proposal counts as one during the commit.
-		return w.landed.findHomes()|w.movedSinceProposal == AllSlots && w.landed.SurvivesTwoLosses()
+		// A copy cannot replace a proposal that may be chosen, so a move or a restart after the proposal counts as one during the commit.
+		return w.landed.findHomes()|w.changedSinceProposal == AllSlots && w.landed.SurvivesTwoLosses()
 	}
 	return w.landed.SurvivesFourLosses()
 }
@@ -316,8 +319,8 @@ func (w *Write) hasLanded() bool {
 // resetProposal precedes a new proposal of the version, for which NeedsAllSlots applies to the current servers again.
 func (w *Write) resetProposal() {
 	w.isProposed = false
-	if w.movedSinceProposal != 0 && !mutation.IsDisabled("each new proposal of a completion needs all links") {
-		w.movedSinceProposal = 0
+	if w.changedSinceProposal != 0 && !mutation.IsDisabled("each new proposal of a completion needs all links") {
+		w.changedSinceProposal = 0
 		w.advanceLanding()
 	}
 }

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // These scripts date the ballots of expiry and repair, which have no proxy's clock to check the servers' clocks against.
@@ -72,9 +70,51 @@ func TestBackgroundChangesTolerateFiveFastClocksAndFourSilentServers(t *testing.
 	runBackgroundClockScript(t, time.Hour, func(s *script) { s.hold(repliesFrom(span(10, 13))) })
 }
 
-// These 10 readings cannot be distinguished from 5 right and 5 fast ones.
-func TestKnownIssueFiveSlowClocksOfTenBackdateABackgroundChange(t *testing.T) {
+// These 10 readings cannot be distinguished from 5 right and 5 fast ones, so the ballot takes the slow time. It still
+// follows every time that the key has had, and neither delays nor backdates the next PUT.
+func TestFiveSlowClocksOfTenBackdateOnlyABallot(t *testing.T) {
 	measureRoundError(t, -time.Hour, func(s *script) { s.stop(span(10, 13)) }, func(s *script, maxRoundError time.Duration) {
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Less(t, maxRoundError, time.Minute) })
+		require.InDelta(s.t, 2*time.Minute, maxRoundError, float64(10*time.Second), "the round must directly follow the key's timestamps")
+		require.Positive(s.t, s.getStoredID().GetLatestTime().Compare(s.v1.version.Timestamp))
+		s.requireNotFound()
+		put := s.put()
+		require.InDelta(s.t, wallEpoch+s.now, s.getStoredID().GetAgeOrigin().UnixNano(), float64(time.Second))
+		s.restart(span(10, 13))
+		s.requireConvergence()
+		s.requireData(put)
+	})
+}
+
+func TestFiveSlowClocksOfTenDelayExpiry(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.wallSkew = -time.Hour })
+		readClock := func() time.Duration {
+			var reachedNanos uint64
+			r := s.newRequest(requestHead, s.key)
+			r.procedure = func(e *executor) {
+				var err error
+				reachedNanos, err = protocol.QueryReachedTime(e, s.key.name)
+				e.endProcedure(err)
+			}
+			s.requireOutcome(s.sendRequest(0, r), outcomeSuccess)
+			return time.Duration(reachedNanos) - wallEpoch - s.now
+		}
+		require.InDelta(s.t, 0, readClock(), float64(time.Second))
+		s.stop(span(10, 13))
+		require.InDelta(s.t, -time.Hour, readClock(), float64(time.Second))
+	})
+}
+
+// By the slow time the reservation of the tag update is not recent, although its writer is running.
+func TestFiveSlowClocksOfTenLetNoExpiryPassATagUpdate(t *testing.T) {
+	runScript(t, func(s *script) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		update := s.begin(0, requestUpdateTags)
+		s.forEachHolder(span(0, 4), func(holder *server) { holder.wallSkew = -time.Hour })
+		s.stop(span(10, 13))
+		s.requireFailure(s.beginExpiry(1), protocol.ErrContended)
+		commits.release()
+		s.requireOutcome(update, outcomeSuccess)
+		s.requireVersion(s.v1, update)
 	})
 }

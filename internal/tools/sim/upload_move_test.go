@@ -2,12 +2,11 @@ package sim
 
 import (
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // moveSlotsDuringAccept begins a conditional completion, holds the accepts of its proposal, and changes the holders of slots.
@@ -58,15 +57,23 @@ func TestSecondProposalAfterMoveCopiesThePart(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartFailsASlowConditionalCompletion(t *testing.T) {
-	runUploadScript(t, func(s *script, _ *upload) {
-		completion, accepts := s.moveSlotsDuringAccept(0)
-		s.stop(only(0))
-		s.restart(only(0))
-		s.setLag(span(1, 13), timing.GetReplyTimeout()*3/5)
-		s.wait(timing.GetReplyTimeout())
-		accepts.release()
-		s.requireFailure(completion, protocol.ErrUndecided)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, completion.outcome) })
-	})
+// An accept shows the restart, and the reply timeout passes before the server has answered the repeated link.
+//
+//mutation:requires a proposed completion needs no link on a restarted server
+func TestSlowConditionalCompletionSucceedsAfterARestart(t *testing.T) {
+	for _, acceptDelay := range []time.Duration{timing.GetReplyTimeout() / 2, timing.GetReplyTimeout()} {
+		runUploadScript(t, func(s *script, u *upload) {
+			completion, accepts := s.moveSlotsDuringAccept(0)
+			s.stop(only(0))
+			s.restart(only(0))
+			s.setLag(span(1, 13), 100*time.Millisecond)
+			s.wait(acceptDelay)
+			links := s.hold(landsTo(only(0)))
+			accepts.release()
+			s.requireOutcome(completion, outcomeSuccess)
+			require.NotEmpty(s.t, links.held)
+			links.release()
+			s.requireRepaired(u.conditionalWrites[0])
+		})
+	}
 }
