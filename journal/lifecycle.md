@@ -31,7 +31,7 @@ last read would be lost with the object. Expiry therefore sets `DependsOnMetadat
 The condition is the whole state ID, not the rule. An object that changes and still matches waits for the next pass, and the protocol needs to know nothing about rules.
 
 The age cannot come from the data timestamp alone. A conditional write inherits that of its base, so a tile that was just replaced would look as old as the one before it. The
-header timestamp carries the time of such a write, and of a self-copy.
+header timestamp carries the time of such a write, and of a self-copy. Where no timestamp does, [the stored time](stored-time.md) replaces them.
 
 ## Current rules
 

@@ -28,3 +28,9 @@ again make a quorum. It would double the requests of every cached read, and refu
 
 **Check.** It holds. The two updates overlap both reads, so neither was acknowledged when a read began. Each register is linearizable together with
 the data, and the simulator checks that in every seed. [The attempts](bugs/updates-in-opposite-orders.md) at one order for both exceeded the 28 requests or refused updates.
+
+## Five slow clocks of ten
+
+**Argument.** Five slow and five right clocks send the same readings as five right and five fast ones, and expiry and repair have no other clock.
+
+**Check.** It holds, and the slow time only delays expiry. [The bug's file](bugs/five-clocks-date-expiry-and-repair.md) goes through every use of that time.

@@ -10,7 +10,10 @@
 
 **Cost.** A proxy whose own clock is over a minute behind waits for 10 replies, which adds a round to its metadata updates and conditional changes.
 
-**What remains.** Six fast clocks among the first 10 replies have the same effect. A floor cannot fall, since creates are ordered by it.
+**Six or more fast clocks** among the first 10 replies still raise the floor. It cannot fall, since creates are ordered by it.
 A floor that stops at the present time was considered and not built. Reclamation examines only the oldest page of tombstones, so a page of future ones would stop it for the whole partition.
 
-**Tests.** `TestFiveFastClocksPostdateNoLaterPut`, and the expected failure `TestKnownIssueFastClocksRaiseTheWriteFloor`.
+**Second fix.** From cluster version 4, a write whose timestamp is over a minute ahead of the servers' time records that time as its [stored time](../stored-time.md), from which expiry counts.
+Its Last-Modified was already the servers' time. That date still validates nothing, which costs a 200 where a 304 would do, and `If-None-Match` is unaffected.
+
+**Tests.** `TestFiveFastClocksPostdateNoLaterPut` and `TestRaisedWriteFloorPostdatesNoAge` in the simulator, and `TestAgeCountsFromTheLastRequestThatStoredTheObject` on real processes.

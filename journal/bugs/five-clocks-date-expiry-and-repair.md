@@ -14,7 +14,20 @@ The server's own clock is no check, since it can be one of the five. Always taki
 
 **Cost.** An expiry or a repair of a ballot takes one more round of 14 reads if its first read ends before 10 replies.
 
-**What remains.** With five slow clocks among only 10 servers that reply, the ballot gets the slow time, though it still exceeds the key's timestamps.
-Those readings cannot be distinguished from five fast clocks. `TestKnownIssueFiveSlowClocksOfTenBackdateABackgroundChange` shows it.
+**The limit that stays.** With five slow clocks among only 10 servers that reply, the ballot gets the slow time. Those readings cannot be distinguished from five fast clocks.
+Taking the later time would raise the write floor for good if the five are fast, and waiting for an 11th server would stop repair with four servers down. Both do more harm than the slow time does.
 
-**Tests.** `internal/tools/sim/backgroundclock_test.go`. The simulator's expiries no longer have a proxy's clock, which had hidden the bug.
+Every use of that time was checked against the promises:
+
+| Use | Effect of a slow time |
+|---|---|
+| The round of a ballot | None. A round exceeds every round and timestamp that the key's servers report, and Paxos needs no more. |
+| The tombstone of an expiry | None. It sorts directly after the expired version, and its header timestamp is at least the latest time of the key. The next PUT takes its own time from its proxy's check. |
+| The proposal that repair finishes | None. It is committed as it was accepted, with its own dates. |
+| Whether the reservation of a tag update is recent | A running update looks old. Expiry then needs the promises of all 14 servers, and the same reservations a deadline later by its monotonic clock. |
+| Waits for other writers | They can end earlier or later, which changes no outcome that a client has been told. |
+| Whether an object has expired | This uses another reading, the time that 8 clocks have reached. It is slow too, so expiry is late, and never early. |
+
+The only visible effect is a late expiry, which the guarantees state.
+
+**Tests.** `internal/tools/sim/backgroundclock_test.go`, whose three `TestFiveSlowClocksOfTen` tests pin the limit. The simulator's expiries no longer have a proxy's clock, which had hidden the bug.

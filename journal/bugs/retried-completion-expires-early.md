@@ -25,3 +25,5 @@ While another write of the key is unfinished, Last-Modified keeps the old date, 
 **Cost.** If the change is less than 1 s old, the retry waits 1 s, so that its time still precedes every header update of its version.
 
 **Test.** `TestRetryOfACompletionIsNotDatedBeforeItsPredecessor`, with its mutant. The tester's script now finds 0 of 96.
+
+Both fixes above now apply only at cluster version 3. From version 4 a retry sets [the stored time](../stored-time.md) and the date register instead, and does not wait.

@@ -9,23 +9,13 @@ another retry and a self-copy succeeded. Once the 4 servers resumed, HEAD return
 and header updates exceeded only the reservations of other updates. Only the wall clock ordered the retry before the self-copy.
 A retry that was still running had the same effect in the simulator: it reserved its timestamp only after it had looked for header updates.
 
-**Fix.** It needs cluster version 3, and no new encoding.
+**First fix, which cluster version 3 still uses.** A retry reserves its header timestamp before the read that finds the version unpublished. A server keeps that reservation until its
+confirmed state covers it, and a header update exceeds it. That costs a late retry one more synced round.
 
-- A server keeps a reservation until its confirmed state also covers the header timestamp.
-- A header update exceeds that timestamp.
-- A retry reserves it before the read that finds the version unpublished.
+One order remained. An update gets its first replies before the retry's reservation, and itself commits the unfinished marker of another attempt only after the retry's read. If it stalls for
+over 1 s in between, or the clocks step, the retry undoes it. This was first found by reading the code. `TestRetryUndoesNoHeaderUpdateThatPublishedItsVersion` reproduces it with the retries of version 3.
 
-| Alternative, by reasoning | Why not |
-|---|---|
-| Each retry commits at least the reserved timestamp | A read or repair can commit the first attempt instead |
-| Reserve the timestamp as an update | That replaces the reservation of a failed update of the preceding version |
+**Fix.** From cluster version 4 a retry commits headers that its claim fixes, with a timestamp below every update, and puts its time into registers that only rise. It reserves no header timestamp and takes no extra round.
+[The stored time](../stored-time.md) has the options and the cost.
 
-Tags, the checksum and the date of a self-copy have registers of their own, in which a retry sets no timestamp.
-Without an update of the headers, the failed retry can still give the object its Last-Modified, which depends on the clocks.
-
-By reading the code, one order still rests on the clocks: an update gets its first replies before the retry's reservation, and itself commits the unfinished marker of another attempt only after the retry's read.
-It must stall for over 1 s in between, or the clocks must step. This was not reproduced.
-
-**Cost.** A retry with its own timestamp takes one more synced round. If no attempt commits that timestamp, or if a version was renewed, the reservation stays in the record until the key's next version or header update.
-
-**Tests.** `TestFailedRetryWithWrongClocksUndoesNoUpdate` and `TestRunningRetryWithWrongClocksUndoesNoHeaderUpdate`, with three mutants.
+**Tests.** The test above and `TestRetriesCommitTheSameHeaders`. `TestFailedRetryWithWrongClocksUndoesNoUpdate` and `TestRunningRetryWithWrongClocksUndoesNoHeaderUpdate` run at both versions and across the rise.

@@ -6,4 +6,6 @@
 
 **Fix.** `x-amz-storage-class` counts as a change. All accepted classes are stored as `STANDARD`, so the request repeats the headers as one with a checksum algorithm does. There is no cost.
 
-**Test.** `TestSelfCopyThatNamesOnlyAStorageClass`.
+Clients use this request to make an object new, but it kept Last-Modified and the age. From cluster version 4 it advances both through the [stored time](../stored-time.md).
+
+**Tests.** `TestSelfCopyThatNamesOnlyAStorageClass` and `TestAgeCountsFromTheLastRequestThatStoredTheObject`.

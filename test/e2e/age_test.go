@@ -28,7 +28,8 @@ func TestAgeCountsFromTheLastRequestThatStoredTheObject(t *testing.T) {
 	head := func(key string, modifiedSince *time.Time) (*s3.HeadObjectOutput, error) {
 		return client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: &key, IfModifiedSince: modifiedSince})
 	}
-	const overwritten, replaced, reclassified, checksummed = "aged/overwritten", "aged/replaced", "aged/reclassified", "aged/checksummed"
+	const overwritten, replaced, reclassified = "aged/overwritten", "aged/replaced", "aged/reclassified"
+	const checksummed, overlapped = "aged/checksummed", "aged/overlapped"
 
 	// Every later version of these keys has a timestamp in the next year.
 	setServerClocks(400 * day)
@@ -36,7 +37,7 @@ func TestAgeCountsFromTheLastRequestThatStoredTheObject(t *testing.T) {
 	h.putObject(replaced, []byte("first"))
 
 	setServerClocks(-3 * day)
-	for _, key := range []string{overwritten, reclassified, checksummed} {
+	for _, key := range []string{overwritten, reclassified, checksummed, overlapped} {
 		h.putObject(key, []byte("second"))
 	}
 	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: aws.String(replaced), Body: strings.NewReader("second"), IfMatch: aws.String("*")})
@@ -55,8 +56,22 @@ func TestAgeCountsFromTheLastRequestThatStoredTheObject(t *testing.T) {
 	_, err = head(reclassified, after.LastModified)
 	require.Equal(t, http.StatusNotModified, getStatusCode(err))
 
+	// Beside an unfinished write the self-copy must keep the date, which then says nothing about the age.
+	h.landUnfinished(overlapped, []byte("third"), 0, 1, 2, 3, 4)
+	copyToSelf(overlapped, s3.CopyObjectInput{StorageClass: types.StorageClassStandard})
+	undated, err := head(overlapped, nil)
+	require.NoError(t, err)
+	require.WithinDuration(t, *before.LastModified, *undated.LastModified, time.Hour)
+	_, err = head(overlapped, undated.LastModified)
+	require.NoError(t, err)
+
 	h.Kill(servers...)
 	h.Restart(servers...)
 	h.waitUntilSettled(servers...)
-	h.requireKeysAfterPass(servers, []string{reclassified})
+	h.requireKeysAfterPass(servers, []string{reclassified, overlapped})
+	undated, err = head(overlapped, nil)
+	require.NoError(t, err)
+	expiryDate, err := http.ParseTime(strings.Split(*undated.Expiration, `"`)[1])
+	require.NoError(t, err)
+	require.WithinRange(t, expiryDate, after.LastModified.Add(day), after.LastModified.Add(3*day))
 }
