@@ -35,6 +35,9 @@ var (
 	ErrSuperseded = protocol.ErrSuperseded
 )
 
+// UnsettledError is the cause of an ErrUnavailable of a conditional change that an earlier, unfinished change blocks.
+type UnsettledError = protocol.UnsettledError
+
 // Client is the requester of a change. It may be nil.
 type Client = protocol.Client
 

@@ -35,7 +35,7 @@ func (p *Proposal) isResolvedBy(id *StateID) bool {
 	if p.IsCreate {
 		return id.Version.comparePosition(p.State.ID.Version) >= 0
 	}
-	return id.Version.Compare(p.Base.Version) > 0 || id.Covers(&p.State.ID)
+	return id.Version.Compare(p.Base.Version) > 0 && !p.passes(id.Version) || id.Covers(&p.State.ID)
 }
 
 // Consensus is what a server stores for the conditional changes of one key. It is immutable, and nil for a
@@ -51,6 +51,8 @@ type Consensus struct {
 	Guarded Version
 	// Reserved belongs to no ballot. It is a field of Consensus because it too is only on a quorum, and recovery must merge it.
 	Reserved Reservation
+	// WriteFloor exceeds the versions that a settlement has found without a marker. It needs format 4.
+	WriteFloor DataTimestamp
 }
 
 // IsOpen reports whether a ballot is unfinished. c may be nil.
@@ -73,6 +75,7 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 	if other.Guarded.Compare(c.Guarded) > 0 {
 		merged.Guarded = other.Guarded
 	}
+	merged.WriteFloor = c.WriteFloor.Max(other.WriteFloor)
 	if merged.Reserved.merge(&other.Reserved); merged == *c {
 		return c
 	}
@@ -106,7 +109,7 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted}
 		}
 		for i := range k.Fragments {
-			// After its deadline a write either has a marker, which the promises show, or is overtaken.
+			// After its deadline a write either has a marker, which the promises show, or never gets one.
 			if f := &k.Fragments[i]; k.isUnfinished(f, request) && (!f.IsExpired(reply.Clock, DefaultTiming) || mutation.IsDisabled("an expired fragment dates no version")) {
 				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
 			}

@@ -12,6 +12,8 @@ type committer struct {
 	// reservation is not nil while the round before the commit stores it.
 	reservation *Consensus
 	renewal     renewal
+	// hasMetWriteFloor says that a reply to that round has not counted because of meetsWriteFloor.
+	hasMetWriteFloor bool
 	// omitsCommit makes the operation succeed after that round.
 	omitsCommit bool
 	// probe follows that round. isWakeScheduled says that the TimerWake for its next poll has yet to fire.

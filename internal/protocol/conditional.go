@@ -56,9 +56,10 @@ type ConditionalChange struct {
 	ownRound  DataTimestamp
 	decisions *decisionList
 	// unrebuildable is the latest proposal of another writer whose survey has failed.
-	unrebuildable   Version
-	reservationWait reservationWait
-	guardWait       guardWait
+	unrebuildable Version
+	settlement    settlement
+	fenceWait     fenceWait
+	guardWait     guardWait
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -88,8 +89,8 @@ type ResolutionOptions struct {
 	Expired   Ballot
 	MinUptime time.Duration
 
-	// fencing, if not nil, has the suffix of a version that the resolution makes a fence.
-	fencing *VersionID
+	// published, if not nil, has the suffix of a version that no earlier failed change may replace after the resolution.
+	published *VersionID
 }
 
 // NewResolution returns a change that commits the pending proposal of its key. If there is none, it keeps all earlier
@@ -122,8 +123,6 @@ func (c *ConditionalChange) readsMetadata() bool {
 
 func (c *ConditionalChange) writesVersion() bool { return c.computeTags == nil && c.resolution == nil }
 
-func (c *ConditionalChange) commitsFence() bool { return c.writesVersion() || c.raisesFence() }
-
 func (c *ConditionalChange) readBase(next func()) {
 	var read *clockedRead
 	c.startStep(func(route Route) Operation {
@@ -137,8 +136,10 @@ func (c *ConditionalChange) readBase(next func()) {
 		}
 		c.base, c.baseReclaimed = read.result, read.GetAbsentReclaimed()
 		c.highest = c.highest.Max(read.highest).Max(c.base.ID.GetLatestTime())
-		if w := &c.reservationWait; !w.hasRead {
-			w.reserved, w.hasRead = read.clock.reserved.Write, true
+		c.settlement.recordRead(read)
+		if c.base.ID.hasLineage() && !mutation.IsDisabled("a base of format 4 shows the cluster version") {
+			// The coordinator's map may still have version 3.
+			c.write.origin.UsesFormat4 = true
 		}
 		if read.clock.hasTime() && !read.clock.needsTieBreaker() {
 			c.wallNanos = read.clock.getTime()
@@ -175,7 +176,7 @@ func (c *ConditionalChange) evaluateBase() {
 
 // checkBase sets the verdict, and reports whether a ballot is needed. Otherwise it has taken the last step.
 func (c *ConditionalChange) checkBase() (needsBallot bool) {
-	if c.raisesFence() && !c.isFenceRequired() {
+	if c.confirmsPublication() && !c.isPublicationExposed() {
 		c.write.state = c.base
 		c.write.end(nil)
 		return false
@@ -241,7 +242,7 @@ func (c *ConditionalChange) prepare() {
 		c.startLanding()
 	}
 	c.ballot, c.ballotFollowsLanding = c.chooseBallot(), c.write.hasLanded()
-	prepare := &Consensus{Promise: c.ballot}
+	prepare := &Consensus{Promise: c.ballot, WriteFloor: c.settlement.writeFloor}
 	var required *StateID
 	if c.check.DependsOnMetadata {
 		prepare.Guarded, required = c.base.ID.Version, new(c.base.ID)
@@ -289,7 +290,10 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 	var round *ballotRound
 	c.startStep(func(route Route) Operation {
 		round = &ballotRound{consensus: request, required: required, landing: c.write.options.Version}
-		round.Route, round.replaced, round.awaitsHealthySlots = route, c.write.replaced, round.isPrepare() && c.commitsFence()
+		round.Route, round.replaced, round.awaitsHealthySlots = route, c.write.replaced, round.isPrepare() && c.followsFailedChanges()
+		if round.isPrepare() && c.needsSettlement() {
+			round.unsettledBase = new(c.base.ID.Version)
+		}
 		return round
 	}, func(err error) {
 		switch c.highest = c.highest.Max(round.highest).Max(c.ballot.Round); err {
@@ -356,17 +360,23 @@ func (c *ConditionalChange) selectProposal() {
 		c.evaluateBase()
 	case c.needsDecisions():
 		c.accept(nil, c.evaluateBase)
-	case c.raisesFence():
-		c.accept(nil, c.commitFence)
+	case c.confirmsPublication():
+		c.finishConfirmation()
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
 	default:
-		if c.verdict = cmp.Or(c.checkReservedUpdate(), c.checkClaim(c.buildDecisions(nil))); c.verdict != nil {
-			c.acceptEmpty()
+		if err := cmp.Or(c.checkReservedUpdate(), c.checkClaim(c.buildDecisions(nil))); err != nil {
+			c.refuse(err)
 		} else {
-			c.proposeOwn()
+			c.settleReservations(c.proposeOwn)
 		}
 	}
+}
+
+// refuse ends the ballot, and fails the change with err.
+func (c *ConditionalChange) refuse(err error) {
+	c.verdict = err
+	c.acceptEmpty()
 }
 
 // acceptEmpty outbids every proposal that may have been accepted by too few servers for a promise to show it.
@@ -416,7 +426,7 @@ func (c *ConditionalChange) proposeOwn() {
 func (c *ConditionalChange) commitOwn() {
 	c.awaitLanding(func() {
 		// Others commit a chosen proposal whether or not its client still waits.
-		c.write.origin.Client, c.write.needsFence = nil, c.writesVersion() && c.mayFollowFailedChange()
+		c.write.origin.Client, c.write.needsFence = nil, c.mustCountFences()
 		c.write.startCommit(c.own.State)
 	})
 }
@@ -486,13 +496,6 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 		proposal.State.ID.Metadata[RegisterTags] = base.ID.Metadata[RegisterTags].advance(0, c.random.Uint64())
 		return proposal
 	}
-	version := base.ID.Version.buildSuccessor(w.options.Version)
-	if floor := c.promises.createFloor; proposal.IsCreate && version.Timestamp.Compare(floor) <= 0 {
-		version.Timestamp, version.Rank = DataTimestamp{floor.dataNanos + 1}, 1
-	}
-	if mutation.IsDisabled("a successor sorts directly after its base") {
-		version.Timestamp = c.ballot.Round
-	}
 	marker := Marker{Deleted: true}
 	if w.options.Marker != nil {
 		marker = *w.options.Marker
@@ -503,14 +506,10 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 	}
 	// The data timestamp is that of the base, so the headers carry the time of the change.
 	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
-	fenceTime := c.reservationWait.getFenceTime(&base.ID)
-	if !mutation.IsDisabled("a successor keeps the fence of its base") {
-		fenceTime = fenceTime.Max(base.ID.getWriteTime())
-	}
-	proposal.State = State{ID: StateID{Version: version}, Marker: &marker, Values: w.options.Values}
-	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(fenceTime).dataNanos
+	proposal.State = State{ID: c.buildSuccessorID(), Marker: &marker, Values: w.options.Values}
+	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(c.getMinWriteTime()).dataNanos
 	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
-		*headers = w.options.DateHeaders(*headers, c.getModification(version, latest))
+		*headers = w.options.DateHeaders(*headers, c.getModification(proposal.State.ID.Version, latest))
 	}
 	proposal.State.recordStoredTime(&w.origin, c.wallNanos)
 	return proposal
@@ -533,6 +532,8 @@ func (p *Proposal) isTagUpdate() bool { return p.State.ID.Version == p.Base.Vers
 // isPendingOn reports whether p is a candidate for the state after base.
 func (p *Proposal) isPendingOn(base *State) bool {
 	switch {
+	case p.passes(base.ID.Version):
+		return true
 	case p.IsCreate && !mutation.IsDisabled("a tombstone and no record are the same base"):
 		return !base.IsLive() && base.ID.Version.comparePosition(p.State.ID.Version) < 0
 	case p.isTagUpdate():

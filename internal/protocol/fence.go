@@ -8,9 +8,10 @@ import (
 	"ecstore/internal/base/mutation"
 )
 
-// The marker of a conditional version fences the unconditional versions that sort above it but are much older: its
+// The marker of a conditional version of format 3 fences the unconditional versions that sort above it but are much older: its
 // server refuses their commits. VoteQuorum such servers keep a failed change from ever being committed. A fence changes no
-// order, so it can cause a refusal but no stale read. See docs/design/conditional-writes.md.
+// order, so it can cause a refusal but no stale read. Format 4 creates no fences, so the files fence*.go serve only a cluster
+// at version 3 and the markers that it has stored. See docs/formats/fences.md.
 
 // fenceMargin is how much older than the write of a conditional version a fenced one is. A concurrent PUT needs a renewal only
 // if its commit follows its timestamp by more than that. A failed change is fenced by each that begins
@@ -32,7 +33,7 @@ func (id *StateID) getWriteTime() DataTimestamp {
 // saveWriteTime precedes an update of the headers. It keeps getWriteTime in the writer of the date's timestamp, which breaks no ties.
 // Unlike a conditional write, an update commits no unfinished version first, so it must not fence one.
 func (id *StateID) saveWriteTime() {
-	if id.Version.Rank != 0 && !mutation.IsDisabled("a header update moves no fence") {
+	if id.Version.Rank != 0 && id.isFence() && !mutation.IsDisabled("a header update moves no fence") {
 		id.Metadata[RegisterDate].writer = id.getWriteTime().dataNanos
 	}
 }
@@ -54,9 +55,9 @@ func (s *State) mergeCommit(other *State) (changed bool) {
 	return s.ID.raiseWriteTime(writeNanos) || changed
 }
 
-// isFence reports whether id is a conditional version, or that of a repeated completion with a write time.
+// isFence reports whether id is a conditional version of format 3, or that of a repeated completion with a write time.
 func (id *StateID) isFence() bool {
-	return id.Version.Rank != 0 || id.Metadata[RegisterDate].writer != 0
+	return !id.hasLineage() && (id.Version.Rank != 0 || id.Metadata[RegisterDate].writer != 0)
 }
 
 func (id *StateID) getFence() fence {
@@ -162,4 +163,23 @@ func (c *committer) spreadFence() (isStarted bool) {
 	c.needsFence, c.spreadsFence = false, true
 	c.startRound()
 	return true
+}
+
+// mayLackFence reports whether only newer markers prove candidates[index] committed, and a committed candidate is over
+// fenceMargin later. That one can have replaced every fence against it after the votes of the read. From the second reply
+// timeout on, it counts only if the read has its bytes.
+func (r *Read) mayLackFence(index int) bool {
+	version := r.candidates[index].described.ID.Version
+	if r.ignoresReplacedFences || r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
+		return false
+	}
+	for i := index + 1; i < len(r.candidates); i++ {
+		id := &r.candidates[i].described.ID
+		isLater := version.Timestamp.dataNanos+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).dataNanos
+		if isLater && r.candidates[i].describers != 0 && r.isCommitted(&StateID{Version: id.Version}) {
+			isTimedOut := r.sources.timeoutCount > 1 && !mutation.IsDisabled("a read skips no version after its second reply timeout")
+			return !version.IsZero() && r.mayBeFenced(version) && !(isTimedOut && r.lacksBytes(&r.candidates[i], &r.candidates[i].described))
+		}
+	}
+	return false
 }

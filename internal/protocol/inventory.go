@@ -71,7 +71,7 @@ func (f *KeyInventory) AddSource(node NodeID, entry *ScanEntry) {
 func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed, markerFloor DataTimestamp, entry *ScanEntry) {
 	f.AddSource(node, entry)
 	f.entries[slot] = entry
-	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Reclaimed: reclaimed, MarkerFloor: markerFloor})
+	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Consensus: entry.Consensus, Reclaimed: reclaimed, MarkerFloor: markerFloor})
 }
 
 // GetReplied returns the slots of AddHolder.
@@ -94,7 +94,7 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 	var undecidable StateID
 	for slot := range proposers.All() {
 		state := &f.entries[slot].State
-		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.isOvertaken(state.ID.Version, floor) {
+		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.mustNotSpread(state.ID.Version, floor) {
 			continue
 		}
 		if f.isUndecidable(state, floor) {

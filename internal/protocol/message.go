@@ -213,6 +213,9 @@ type Reply struct {
 	// Consensus is that of the key in the reply to a ballot. The reply to a land may have its Promise, and that
 	// to a commit its Guarded, and its ballots if they are not open.
 	Consensus *Consensus
+	// IsReservationExpired says that Consensus has a reserved version, and that the deadline of every PUT and DELETE
+	// whose reservation has reached the server has passed. It needs format 4.
+	IsReservationExpired bool
 	// CreateFloor (Ballot) is Floors.Create.
 	CreateFloor DataTimestamp
 	// UnfinishedAge (Ballot) is the age of the oldest fragment of another write that may be in progress, or 0 if there is none.

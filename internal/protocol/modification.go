@@ -81,8 +81,8 @@ func (r *Request) needsUnfinished() bool {
 // reply's version. It only raises the next data timestamp, as a wall clock that is ahead does.
 func (v *votes) recordHeaderTime(reply *Reply) {
 	if v.highest = v.highest.Max(reply.State.ID.GetLatestTime()); reply.Consensus != nil {
-		// That bounds the date of a conditional write in progress.
-		v.highest = v.highest.Max(reply.Consensus.Promise.Round)
+		// The round bounds the date of a conditional write in progress.
+		v.highest = v.highest.Max(reply.Consensus.Promise.Round).Max(reply.Consensus.WriteFloor)
 	}
 }
 

@@ -61,12 +61,12 @@ func (c *Completion) Run() error {
 			err = c.resolveConflict(conflict.claim)
 		} else if errors.Is(err, errPublished) {
 			if err = c.restoreFragments(); err == nil {
-				err = c.restoreFences(&c.published)
+				err = c.settleFailedChanges(c.Version)
 			}
 		} else if errors.Is(err, errReplaced) {
 			return c.reportReplaced(true)
 		} else if err == nil && c.hasJoinedPosition {
-			err = c.fenceFailedChanges(c.Version)
+			err = c.settleFailedChanges(c.Version)
 		}
 		switch {
 		case errors.Is(err, ErrCopyInterrupted) && !mutation.IsDisabled("an interrupted copy does not count as a claim"):
@@ -162,7 +162,7 @@ func (c *Completion) publishPosition(version VersionID, adopted *claimTarget, is
 	runAttempt := func(write func(completeOptions) error) error {
 		a := c.newAttempt()
 		err := write(func(options WriteOptions) (WriteOptions, error) { return c.claimPosition(a, options, adopted == nil) })
-		if errors.Is(err, ErrSuperseded) || errors.Is(err, errBelowFloor) {
+		if isSuperseded(err) {
 			err = c.checkSuperseded(a, err)
 		}
 		err = c.endAttempt(a, err)
@@ -236,8 +236,13 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	return options, c.prepareRetry(a, now.WallNanos)
 }
 
-// checkSuperseded follows a Write that has failed with err, and sent no commit because of newer versions or floors.
-// The position was above the current state during the first attempt, so the version takes effect just before a newer one.
+// isSuperseded reports whether a Write has failed with err, and sent no commit, because of newer versions or floors.
+func isSuperseded(err error) bool {
+	return errors.Is(err, ErrSuperseded) || errors.Is(err, errBelowFloor) || errors.Is(err, errSettled)
+}
+
+// checkSuperseded follows a Write whose err isSuperseded. The position was above the current state during the first attempt, so the
+// version takes effect just before a newer one, unless that is the successor of an older one.
 func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 	isBelowFloor := errors.Is(err, errBelowFloor)
 	switch current, readErr := c.readUnpublished(); {
@@ -245,9 +250,11 @@ func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 		return readErr
 	case a.isOlderThan(2 * c.Executor.GetTiming().Deadline):
 		// A resolution may have found the newer version absent, and removed the attempt.
+	case current.ID.hasPassed(a.target.getVersion()) && !mutation.IsDisabled("a retry does not take effect before a version that has passed it"):
+		return errSettled
 	case current.ID.Version.Compare(a.target.getVersion()) > 0 && (current.ID.Version.Rank == 0 || !isBelowFloor):
 		return nil
-	case isBelowFloor:
+	case errors.Is(err, errStaleClaim):
 		return err
 	}
 	return errRestart
@@ -266,7 +273,7 @@ func (c *Completion) restoreFragments() error {
 		options.attempt, options.Position = &completionAttempt{published: &published}, &VersionPosition{Timestamp: version.Timestamp}
 		return options, nil
 	})
-	if !errors.Is(err, ErrSuperseded) && !errors.Is(err, errBelowFloor) {
+	if !isSuperseded(err) {
 		return err
 	}
 	switch _, err = c.readUnpublished(); {

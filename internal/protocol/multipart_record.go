@@ -195,12 +195,17 @@ func (c *uploadClaim) checkState(current *State, reclaimed DataTimestamp) error 
 	switch version := current.ID.Version; {
 	case version.ID.hasSameSuffix(c.Version):
 		return errPublished
-	case c.IsConditional && c.Base.matches(current, reclaimed):
+	case c.IsConditional && c.Base.matches(current, reclaimed), c.isPassedBy(current):
 		return nil
 	case c.IsConditional, version.Compare(c.getVersion()) > 0, current.Marker == nil && reclaimed.dataNanos >= c.Timestamp:
 		return ErrSuperseded
 	}
 	return nil
+}
+
+// isPassedBy reports whether a settlement has moved current above the position of c, which can then never take effect.
+func (c *uploadClaim) isPassedBy(current *State) bool {
+	return !c.IsConditional && current.ID.hasPassed(c.getVersion()) && !mutation.IsDisabled("a claim that a settlement has passed leaves its upload open")
 }
 
 // checkCurrentState applies checkState to a read of the object.
@@ -218,13 +223,17 @@ func (r *UploadRecord) resolvePosition(claim *uploadClaim) error {
 	timing, stopwatch := r.Executor.GetTiming(), r.Executor.StartStopwatch()
 	for {
 		survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: claim.getVersion()})
+		if err != nil {
+			return err
+		}
+		read, err := readCurrent(r.Executor, r.Key)
 		if err == nil {
-			err = r.checkCurrentState(claim)
+			err = claim.checkState(read.Result(), read.GetAbsentReclaimed())
 		}
 		switch elapsed, _ := stopwatch(); {
 		case err != nil:
 			return err
-		case survey.provesAbandoned(2 * timing.GetDeadlineWait()), mutation.IsDisabled("only a version that no slot has is abandoned"):
+		case claim.isPassedBy(read.Result()), survey.provesAbandoned(2 * timing.GetDeadlineWait()), mutation.IsDisabled("only a version that no slot has is abandoned"):
 			return nil
 		case survey.unaware != AllSlots || elapsed >= 2*timing.Deadline:
 			return ErrClaimed

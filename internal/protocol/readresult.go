@@ -48,30 +48,11 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 			*result = t.state
 			return targets, true
 		}
-		if t.isCommitted || !r.isOvertaken(version, floors[0]) {
+		if t.isCommitted || !r.mustNotSpread(version, floors[0]) {
 			targets = append(targets, t)
 		}
 	}
 	return targets, false
-}
-
-// mayLackFence reports whether only newer markers prove candidates[index] committed, and a committed candidate is over
-// fenceMargin later. That one can have replaced every fence against it after the votes of the read. From the second reply
-// timeout on, it counts only if the read has its bytes.
-func (r *Read) mayLackFence(index int) bool {
-	version := r.candidates[index].described.ID.Version
-	if r.ignoresReplacedFences || r.candidates[index].isConfirmed || r.options.Known.ID.Version == version {
-		return false
-	}
-	for i := index + 1; i < len(r.candidates); i++ {
-		id := &r.candidates[i].described.ID
-		isLater := version.Timestamp.dataNanos+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).dataNanos
-		if isLater && r.candidates[i].describers != 0 && r.isCommitted(&StateID{Version: id.Version}) {
-			isTimedOut := r.sources.timeoutCount > 1 && !mutation.IsDisabled("a read skips no version after its second reply timeout")
-			return !version.IsZero() && r.mayBeFenced(version) && !(isTimedOut && r.lacksBytes(&r.candidates[i], &r.candidates[i].described))
-		}
-	}
-	return false
 }
 
 // isExhausted reports whether no more votes can be expected, except from joining slots that have not been asked.

@@ -18,6 +18,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		if k.reportConsensus(request, reply); request.NeedsWallClock && request.Kind <= RequestLand {
 			k.reportReservation(reply)
 		}
+		k.reportWriteFloor(request, reply)
 	}
 	if request.Kind == RequestRead {
 		// A read verifies each chunk, and concludes from Held only where to fetch.

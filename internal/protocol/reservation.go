@@ -1,20 +1,12 @@
 package protocol
 
 import (
-	"time"
-
 	"ecstore/internal/base/mutation"
 )
 
 // The markers of a failed change can stay hidden on MaxUnavailableSlots servers. An unconditional change therefore stores
 // its timestamps on CommitQuorum servers before it sends a marker, so that the quorum of every later change shows them.
 // A reservation is never committed by anyone else, and blocks no read. See docs/design/protocol.md.
-
-// A conditional change reads a key with a reservation at intervals that grow by a factor of 4 between these bounds.
-const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisecond, 256 * time.Millisecond
-
-// minReservationWait applies to a reservation that looks old, since wrong clocks can cause that while its writer is running.
-const minReservationWait = 340 * time.Millisecond
 
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit.
 type Reservation struct {
@@ -79,10 +71,14 @@ func (k *KeyState) reportReservation(reply *Reply) {
 	}
 }
 
-// choosePosition returns a position above highest and above every reserved version. It requires hasTime.
+// choosePosition returns a position above highest and above every reserved version, and above the write floor with
+// which a concurrent settlement would pass that. It requires hasTime.
 func (c *changeClock) choosePosition(highest DataTimestamp) VersionPosition {
-	if !mutation.IsDisabled("a version exceeds the reserved ones") {
-		highest = highest.Max(c.reserved.Write.Version.Timestamp)
+	if reserved := c.reserved.Write.Version; !reserved.IsZero() && !mutation.IsDisabled("a version exceeds the reserved ones") {
+		highest = highest.Max(reserved.Timestamp)
+		if !mutation.IsDisabled("a version exceeds the write floor of a concurrent settlement") {
+			highest = highest.Max(getWriteFloor(reserved))
+		}
 	}
 	return VersionPosition{highest.advance(c.getTime()), c.getTime()}
 }
@@ -150,7 +146,9 @@ func (c *committer) sendReservations(slots SlotSet) {
 }
 
 func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Reply) {
-	if isStored {
+	if isStored && c.meetsWriteFloor(reply) {
+		c.hasMetWriteFloor = true
+	} else if isStored {
 		c.holders.Add(slot)
 	} else if c.claimResend(slot, reply) {
 		c.sendCommits(1 << slot)
@@ -163,6 +161,8 @@ func (c *committer) advanceReservation() {
 		requiredCount--
 	}
 	switch {
+	case (c.holders|c.commitPending).Count() < requiredCount && c.hasMetWriteFloor:
+		c.end(errSettled)
 	case (c.holders | c.commitPending).Count() < requiredCount:
 		c.end(ErrUncommitted)
 	case c.holders.Count() < requiredCount || c.lacksFragments:
@@ -185,60 +185,4 @@ func (c *committer) advanceReservation() {
 		c.reservation = nil
 		c.startRound()
 	}
-}
-
-// reservationWait is the state of a ConditionalChange that may have to fence a reserved version.
-type reservationWait struct {
-	// reserved is Reservation.Write of the first read. It covers every change that had failed before that began.
-	reserved StateID
-	hasRead  bool
-	// endNanos is the servers' time at which reserved is older than fenceMargin. It is 0 until awaitReservedVersion sets it.
-	endNanos     uint64
-	pollInterval time.Duration
-	hasElapsed   bool
-}
-
-// needsFence reports whether a successor of base must fence more than base does.
-func (w *reservationWait) needsFence(base *StateID) bool {
-	return w.reserved.Version.Compare(base.Version) > 0 && w.reserved.GetLatestTime().Compare(base.getFence().cutoff) >= 0
-}
-
-// getFenceTime returns the least header timestamp with which a successor of base fences the reserved versions, or zero.
-func (w *reservationWait) getFenceTime(base *StateID) DataTimestamp {
-	if !w.needsFence(base) || mutation.IsDisabled("a conditional version fences the reserved ones") {
-		return DataTimestamp{}
-	}
-	return DataTimestamp{w.reserved.GetLatestTime().dataNanos + uint64(fenceMargin) + 1}
-}
-
-// mayFollowFailedChange reports whether a change that had failed before c began can sort above the own proposal.
-func (c *ConditionalChange) mayFollowFailedChange() bool {
-	return c.reservationWait.reserved.Version.Compare(c.own.State.ID.Version) > 0 ||
-		mutation.IsDisabled("only an earlier reservation requires fences")
-}
-
-// awaitReservedVersion gives the writer of a reserved version, which may still be running, fenceMargin to commit it. It
-// reports whether it has scheduled another evaluateBase.
-func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
-	w := &c.reservationWait
-	if w.endNanos == 0 {
-		w.endNanos = min(w.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
-	}
-	if !c.commitsFence() || !w.needsFence(&c.base.ID) || w.hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
-		return false
-	}
-	if w.hasElapsed = c.wallNanos >= w.endNanos; w.hasElapsed {
-		if w.pollInterval == maxReservationPollInterval || mutation.IsDisabled("a reservation that looks old is awaited too") {
-			return false
-		}
-		// The promises show a commit in this time, so no read has to follow.
-		c.sleep(minReservationWait, c.prepare)
-		return true
-	}
-	w.pollInterval = min(max(4*w.pollInterval, minReservationPollInterval), maxReservationPollInterval)
-	c.sleep(w.pollInterval, func() {
-		c.wallNanos = 0 // readBase then queries the time if the clocks in its replies disagree.
-		c.readBase(c.evaluateBase)
-	})
-	return true
 }

@@ -11,7 +11,8 @@ import (
 // clockedRead is a Read of metadata that also samples the servers' clocks.
 type clockedRead struct {
 	Read
-	clock changeClock
+	clock        changeClock
+	reservations reservationReport
 }
 
 func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
@@ -23,6 +24,9 @@ func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
 
 func (r *clockedRead) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	r.clock.recordClock(slot, reply)
+	if slot < SlotCount {
+		r.reservations.recordReply(slot, reply)
+	}
 	r.Read.HandleReply(slot, tag, reply)
 }
 
@@ -77,6 +81,8 @@ type ballotRound struct {
 	landing VersionID
 	// awaitsHealthySlots delays the success until only slow slots owe a reply.
 	awaitsHealthySlots bool
+	// unsettledBase, if not nil, makes it wait for those too, until the reply timeout or provesUnreserved.
+	unsettledBase *Version
 
 	granted, witnesses, voters SlotSet
 	isContended                bool
@@ -93,6 +99,7 @@ type ballotRound struct {
 	hasMixedFloors         bool
 	// reservedUpdates is nil unless required is set.
 	reservedUpdates *ReservedUpdates
+	reservations    reservationReport
 	// These date the proposal. versions is indexed by slot.
 	latestTime    DataTimestamp
 	versions      [SlotCount]Version
@@ -138,6 +145,7 @@ func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *R
 	if r.reservedUpdates != nil {
 		r.reservedUpdates[slot] = reply.Consensus.Reserved.Update
 	}
+	r.reservations.recordReply(slot, reply)
 	r.newest.Merge(&reply.State.ID)
 	r.newest.Merge(&reply.Confirmed)
 	if proposal := reply.Consensus.Proposal; proposal != nil {
@@ -177,11 +185,22 @@ func (r *ballotRound) repeatDoubtfulGrants() {
 	r.sendTo(suspects)
 }
 
+// findAwaited returns the slots for which a round with a quorum still waits.
+func (r *ballotRound) findAwaited() SlotSet {
+	switch {
+	case r.unsettledBase != nil && !r.isTimedOut && !r.isContended && !r.provesUnreserved(*r.unsettledBase) && !mutation.IsDisabled("a settlement waits for slow slots"):
+		return r.pending
+	case r.awaitsHealthySlots && !mutation.IsDisabled("a prepare waits for all healthy slots"):
+		return r.pending &^ r.Slow
+	}
+	return 0
+}
+
 func (r *ballotRound) advance() {
 	r.repeatDoubtfulGrants()
 	switch {
 	case r.hasQuorum(0):
-		if !r.awaitsHealthySlots || r.pending&^r.Slow == 0 || mutation.IsDisabled("a prepare waits for all healthy slots") {
+		if r.findAwaited() == 0 {
 			r.finish(nil)
 		}
 	case r.isContended && !r.hasQuorum(r.pending&^r.Slow):

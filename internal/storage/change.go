@@ -43,6 +43,7 @@ func (s *Server) submitChange(call rpc.Call, request *protocol.Request) (_ proto
 	if status := view.Admit(request, now); status != protocol.StatusOK {
 		return status, false
 	}
+	s.reservations.RecordRequest(request, now, protocol.DefaultTiming)
 	var completion engine.Completion
 	if !call.IsOneWay() {
 		c := pendingChanges.Get()

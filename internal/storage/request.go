@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -170,6 +171,9 @@ func (e *exchange) reportState(state *protocol.KeyState) {
 	s := e.server
 	e.beginReport()
 	state.Report(&e.request, &e.reply)
+	if e.reply.Consensus != nil && e.call.GetVersion() >= format.Version4 {
+		s.reservations.ReportExpiry(e.request.Key, &e.reply, protocol.DefaultTiming)
+	}
 	e.unverified = state.SelectUnverified(e.unverified, &e.request, &e.reply)
 	if version, isSelected := state.SelectVersion(&e.request.Fetch); isSelected {
 		e.reply.FragmentVersion = version

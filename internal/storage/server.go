@@ -51,6 +51,7 @@ type Server struct {
 	// exclusively to publish a view or to begin a barrier.
 	admission        sync.RWMutex
 	committedReplies replyBatch
+	reservations     protocol.ReservationLog
 
 	workers       *workerPool
 	streams       *streamTable

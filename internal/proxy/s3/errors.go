@@ -31,6 +31,9 @@ func classifyError(err error) *s3err.Error {
 	if clientError, found := errors.AsType[*s3err.Error](err); found {
 		return clientError
 	}
+	if unsettled, found := errors.AsType[object.UnsettledError](err); found {
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: unsettled.Error() + "; retry with backoff, or write the key without a condition"}
+	}
 	switch {
 	case errors.Is(err, object.ErrNoSpace):
 		return &s3err.Error{Code: s3err.InsufficientStorage, Message: "the storage servers have no free disk space or have reached their key limit; delete objects or add servers"}

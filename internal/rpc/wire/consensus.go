@@ -14,12 +14,13 @@ const (
 	consensusHasGuarded
 	consensusHasReserved
 	consensusHasDecisions
-	consensusAllFlags = consensusHasDecisions<<1 - 1
+	consensusHasWriteFloor
+	consensusAllFlags = consensusHasWriteFloor<<1 - 1
 )
 
 func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	var zero protocol.Ballot
-	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != ""))
+	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteFloor.IsZero()))
 	for _, ballot := range [...]protocol.Ballot{c.Promise, c.Accepted} {
 		if ballot != zero {
 			buffer = codec.AppendUint64(AppendDataTimestamp(buffer, ballot.Round), ballot.Nonce)
@@ -36,6 +37,9 @@ func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	}
 	if c.Decisions != "" {
 		buffer = codec.AppendString(buffer, c.Decisions)
+	}
+	if !c.WriteFloor.IsZero() {
+		buffer = AppendDataTimestamp(buffer, c.WriteFloor)
 	}
 	return buffer
 }
@@ -77,6 +81,12 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 	if flags&consensusHasDecisions != 0 {
 		if c.Decisions = r.ReadString(protocol.MaxDecisionsLength); c.Decisions == "" {
 			r.Fail("consensus has an empty list of decisions")
+		}
+	}
+	if flags&consensusHasWriteFloor != 0 {
+		c.WriteFloor = r.ReadDataTimestamp()
+		if c.WriteFloor.IsZero() {
+			r.Fail("consensus has write_floor=0")
 		}
 	}
 	return c

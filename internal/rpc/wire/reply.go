@@ -25,7 +25,8 @@ const (
 	replyDigest
 	replyConsensus
 	replyMarkerFloor
-	replyRegistrations fieldTag = 7
+	replyIsReservationExpired
+	replyRegistrations
 )
 
 // AppendReply appends reply. A refusal ends after its assignment.
@@ -68,6 +69,7 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateFloor.Nanos()), uint64(reply.UnfinishedAge))
 	}
 	buffer = appendTimestampField(buffer, replyMarkerFloor, reply.MarkerFloor)
+	buffer = appendFlagField(buffer, replyIsReservationExpired, reply.IsReservationExpired)
 	return appendRegistrationsField(buffer, replyRegistrations, reply.Registrations)
 }
 
@@ -123,6 +125,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 		reply.Consensus, reply.CreateFloor, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
 	reply.MarkerFloor = r.readTimestampField(replyMarkerFloor)
+	reply.IsReservationExpired = r.takeField(replyIsReservationExpired)
 	reply.Registrations = r.readRegistrationsField(replyRegistrations)
 	return r.Finish()
 }

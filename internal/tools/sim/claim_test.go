@@ -407,16 +407,17 @@ func TestClaimThatACreateHasPassedIsNotMarkedAsPublished(t *testing.T) {
 
 // The failed DELETE is on 6 slots, and the completion on 4. The other 4 would store the DELETE.
 //
-//mutation:requires a repeated completion counts the fences of its version
+//mutation:requires a repeated completion settles the changes that have failed since its claim
 func TestRepeatedConditionalCompletionFencesAFailedChange(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
+		s.upgrade = noUpgrade
 		base := s.put()
 		lost := s.hold(s.via(0, commitsTo(span(6, 13))))
 		lateCommits := s.failWithCommitsInFlight(requestDelete)
 		lost.discard()
-		s.eraseReservations() // With a reservation, the retry would also raise a fence in a ballot of its own.
 		ownCommits := s.hold(s.via(1, ofKey(s.key, commitsTo(span(0, 9)))))
 		_, write := s.beginCompletionIf(1, base)
+		s.wait(minReservationWait)
 		s.crashProxy(1)
 		ownCommits.discard()
 		lateCommits.release()

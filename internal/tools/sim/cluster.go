@@ -49,6 +49,8 @@ type cluster struct {
 	slotEpochs [protocol.SlotCount]protocol.Epoch
 
 	tasks, idleTasks []*task
+	// hasVersion3Requests says that a proxy has run a change at cluster version 3, which may have created a fence.
+	hasVersion3Requests bool
 	// isHealing says that no further fault may begin.
 	isHealing bool
 	// isRepairDisabled stops the background work of voters. Catch-up continues.

@@ -74,6 +74,7 @@ func (r *clientRequest) buildCondition() *protocol.Condition {
 	}
 	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, EndedUpdates: r.condition.endedUpdates, Check: func(current *protocol.State, _ uint64) error {
 		r.cluster.recordCommitted(r.key, current.ID.Version)
+		r.checkedVersion = current.ID.Version
 		if r.observedData, r.observedValues = 0, [valueRegisterCount]int{}; current.IsLive() {
 			r.observedData = getRequestID(current.ID.Version.ID)
 		} else {
@@ -132,6 +133,9 @@ func (r *clientRequest) hasFailedForGood() bool {
 // checkConditionalRefusal requires a reason for refusing a conditional change. Unless it has one of its own, it must
 // succeed whenever an update would.
 func (c *cluster) checkConditionalRefusal(r *clientRequest) {
+	if c.checkUnsettledRefusal(r) {
+		return
+	}
 	reason := ""
 	// A rival explains no lack of servers.
 	lacksServers := errors.Is(r.err, protocol.ErrNoQuorum) || errors.Is(r.err, protocol.ErrNotLanded) || errors.Is(r.err, protocol.ErrUncommitted)

@@ -247,6 +247,7 @@ func runTwoCreatesDuringReclaim(t *testing.T, readDelay time.Duration) {
 //mutation:requires floors rise only after a survey
 func TestFailedPutIsWrittenBackDuringCreate(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, func(s *script) {
+		s.upgrade = noUpgrade // At version 4 the create needs the promise of slot 0.
 		failed := s.interrupt(requestPut, allSlots, only(0))
 		s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, s.keys[1])), outcomeSuccess)
 		writeBacks := s.hold(repairChanges(protocol.RequestCommit))

@@ -34,14 +34,18 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 	}
 }
 
-// isFence reports whether id is conditional, or has a write time from a repeated completion.
+// isFence reports whether id is a conditional version of format 3, or has a write time from a repeated completion.
 func isFence(id *protocol.StateID) bool {
 	_, savedNanos := id.Metadata[protocol.RegisterDate].Parts()
-	return id.Version.Rank != 0 || savedNanos != 0
+	return !hasLineage(id) && (id.Version.Rank != 0 || savedNanos != 0)
 }
 
-// checkFenceOrigin requires that an unconditional fence is the publication of an upload, because a fence permits refusals.
+// checkFenceOrigin requires that an unconditional fence is the publication of an upload, and that
+// version 4 creates none, because a fence permits refusals.
 func (c *cluster) checkFenceOrigin(k *key, id *protocol.StateID) {
+	if isFence(id) && !c.hasVersion3Requests {
+		c.fail(CheckLinearizability, "v%d of key %s is a fence at cluster version 4", getRequestID(id.Version.ID), k.name)
+	}
 	if id.Version.Rank != 0 || !isFence(id) {
 		return
 	}

@@ -4,23 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // minReservationWait is how long a conditional change waits for a reservation that is older than fenceMargin.
 const minReservationWait = 340 * time.Millisecond
 
-// runFenceScript calls body once for a failed PUT and once for a failed DELETE.
+// runFenceScript is runSettlementScript at cluster version 3.
 func runFenceScript(t *testing.T, body func(s *script, kind requestKind)) {
-	for _, kind := range []requestKind{requestPut, requestDelete} {
-		runScript(t, func(s *script) {
-			body(s, kind)
-		})
-	}
+	runSettlementScript(t, func(s *script, kind requestKind) {
+		s.upgrade = noUpgrade
+		body(s, kind)
+	})
 }
 
 // swapAfterHiddenChange replaces base while the only slots with the marker of a failed change are unreachable.
@@ -151,22 +148,6 @@ func TestReadReturnsUnconfirmedVersionIfTheLaterOneIsUnreachable(t *testing.T) {
 	}
 }
 
-// The overwrite has replaced the fences of slots 4 to 9, which have no confirm. The read reaches no other fence.
-func TestKnownIssueSlowReadReturnsFencedChangeDuringAnOverwrite(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.hold(s.via(0, repliesFrom(span(10, 13))), confirmsTo(allSlots))
-		read, lateReads := s.beginReadBeforeSwap(requestDelete)
-		s.hold(commitsTo(allSlots &^ span(4, 9)))
-		put := s.begin(1, requestPut)
-		s.waitUntil("six slots have the marker", func() bool { return s.findMarkers(put) == span(4, 9) })
-		lateReads.deliver()
-		s.runUntil(time.Second, nil)
-		require.NotEqual(s.t, outcomePending, read.outcome)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Nil(t, s.violation) })
-		s.violation = nil
-	})
-}
-
 // Only 6 slots have the marker of the last conditional PUT, and 2 of them reply late, or not at all.
 //
 //mutation:requires repair spreads no fenced version
@@ -271,19 +252,6 @@ func TestUnreadablePutRevertsNoAcknowledgedFencedChange(t *testing.T) {
 		s.wait(10 * timing.Deadline)
 		require.Equal(s.t, span(0, 3), s.findMarkers(change))
 		s.requireRefusalUntilOverwrite()
-	})
-}
-
-// All fragments of the acknowledged conditional PUT are intact.
-func TestKnownIssueUnreadablePutBesideFencedChangeBlocksKey(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
-		s.swapAfterHiddenChange(kind, span(0, 3), s.v1)
-		s.dropFragments(s.interrupt(requestPut, allSlots, span(4, 9)), span(0, 4))
-		s.enableRepair()
-		s.wait(10 * timing.Deadline)
-		read := s.begin(0, requestGet)
-		s.wait(timing.Deadline)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, read.outcome) })
 	})
 }
 
@@ -413,90 +381,82 @@ func TestFailedChangePassesNoLostOrUnreachableFence(t *testing.T) {
 	}
 }
 
-// The restarted server has its fence, but may have been rolled back from the failed version.
-func TestKnownIssueRestartBesideFencedChangeBlocksKey(t *testing.T) {
+//mutation:requires a conditional version fences the reserved ones
+func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Minute} {
+		runFenceScript(t, func(s *script, kind requestKind) {
+			commits := s.hold(s.via(0, commitsTo(allSlots)))
+			s.failWithClockSkew(kind, allSlots, skew)
+			s.wait(time.Millisecond)
+			first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+			commits.release()
+			s.requireData(first)
+			second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
+			require.Less(s.t, second.ended-second.started, maxPromptLatency, "a reservation that the base fences delays nothing")
+			s.requireConvergence()
+			s.requireData(second)
+		})
+	}
+}
+
+func TestOldReservationCostsNoRoundTrip(t *testing.T) {
 	runFenceScript(t, func(s *script, kind requestKind) {
-		s.swapWithFiveFences(kind)
-		s.restart(only(9))
-		s.enableRepair()
-		s.wait(10 * timing.Deadline)
-		read := s.begin(0, requestGet)
-		s.wait(timing.Deadline)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, read.outcome) })
+		s.change(1, requestUpdateTags) // The proxy samples the clock of each server.
+		s.interrupt(kind, allSlots, 0)
+		s.wait(2 * timing.Deadline)
+		s.setLag(allSlots, 350*time.Millisecond) // In each direction.
+		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 	})
 }
 
-// The faults of a seeded run rarely hide a marker for fenceWindow. These steps do little else.
-func TestRandomFailedChangesBesideConditionalOnes(t *testing.T) {
-	runSteps := func(s *script, kind requestKind) {
-		if s.drawChance(0.5) {
-			s.enableRepair()
-		}
-		for range 1 + s.random.IntN(3) {
-			s.runRandomFailedChange(kind)
-			for range s.random.IntN(6) {
-				s.runRandomStep()
-			}
-		}
-		s.setLag(allSlots, 0)
-		s.enableRepair()
-		s.wait(timing.Deadline) // checkFinalState expects that all requests have ended.
-		s.checkFinalState()
+func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
+	for _, down := range []protocol.SlotSet{0, span(10, 13)} {
+		runFenceScript(t, func(s *script, kind requestKind) {
+			s.stop(down)
+			commits := s.hold(s.via(0, commitsTo(allSlots)))
+			change := s.begin(0, kind)
+			s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+			commits.release()
+			s.requireOutcome(change, outcomeSuccess)
+			s.restart(down)
+			s.requireConvergence()
+		})
 	}
-	runFenceScript(t, runSteps)
-	runFenceScript(t, runSteps)
 }
 
-// runRandomFailedChange follows a failed change by a conditional one. Some commits of the first are late, and some holders down.
-func (s *script) runRandomFailedChange(kind requestKind) {
-	reached := s.drawSlots(drawOne(s.random, 0, 1, 4, 4, 4, 5, 9))
-	late := s.drawSlots(drawOne(s.random, 0, 0, 4, 9, 14)) &^ reached
-	lost := s.hold(s.via(0, commitsTo(allSlots&^reached&^late)), s.via(0, confirmsTo(allSlots)))
-	lateCommits := s.hold(s.via(0, commitsTo(late)))
-	s.begin(0, kind)
-	s.proxies[0].crash()
-	s.proxies[0].restart()
-	lost.discard()
-	down := drawOne(s.random, reached, reached, s.drawSlots(4), 0)
-	s.stop(down)
-	s.wait(0)
-	if down.Count() > 4 {
-		s.restart(down)
-	}
-	var base *clientRequest
-	if latest := s.key.committed; s.getRequest(latest.ID).kind == requestPut {
-		base = s.getRequest(latest.ID)
-	}
-	ownCommits := s.hold(s.via(1, commitsTo(s.drawSlots(drawOne(s.random, 0, 0, 4, 5, 9, 10)))))
-	if base != nil && s.drawChance(0.2) {
-		s.beginIf(1, requestDelete, base)
-	} else {
-		s.beginIf(1, requestPut, base)
-	}
-	s.wait(drawOne(s.random, 0, fenceMargin, fenceMargin))
-	lateCommits.release()
-	ownCommits.release()
-	s.forEachHolder(allSlots, (*server).restart)
-	s.wait(drawOne(s.random, 0, 2*timing.Deadline, 2*timing.Deadline))
+func TestAbandonedChangeIsNotRenewed(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		abandoned := s.begin(0, kind)
+		abandoned.disconnectsAt = s.now
+		swap := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		commits.release()
+		s.requireOutcome(abandoned, outcomeRefused)
+		s.requireConvergence()
+		s.requireData(swap)
+	})
 }
 
-func (s *script) runRandomStep() {
-	switch s.random.IntN(7) {
-	case 0:
-		s.restart(s.drawSlots(drawOne(s.random, 1, 4, 9, 14)))
-	case 1:
-		down := s.drawSlots(4)
-		s.stop(down)
-		s.begin(0, requestGet)
-		s.wait(drawOne(s.random, 0, 3*timing.Deadline))
-		s.restart(down)
-	case 2:
-		s.setLag(s.drawSlots(4), drawOne(s.random, 0, 50*time.Millisecond))
-	case 3:
-		s.interrupt(drawOne(s.random, requestPut, requestDelete), allSlots, s.drawSlots(s.random.IntN(12)))
-	case 4:
-		s.wait(2 * timing.Deadline)
-	}
-	s.begin(s.random.IntN(2), drawOne(s.random, requestGet, requestHead, requestUpdateTags))
-	s.wait(drawOne(s.random, 0, timing.Deadline))
+// The clocks step back, so only the reservation tells the second conditional PUT the time of the renewal.
+//
+//mutation:requires a renewal is reserved
+func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		commits := s.hold(s.via(0, commitsTo(allSlots)))
+		s.begin(0, kind)
+		s.stepServerClocks(time.Hour)
+		first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
+		s.stepServerClocks(-time.Hour)
+		reservations := s.hold(reservationsTo(allSlots))
+		commits.release()
+		renewedCommits := s.hold(s.via(0, commitsTo(allSlots)))
+		reservations.release()
+		s.proxies[0].crash()
+		s.proxies[0].restart()
+		s.wait(time.Millisecond)
+		second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
+		renewedCommits.release()
+		s.requireConvergence()
+		s.requireData(second)
+	})
 }

@@ -77,6 +77,9 @@ func formatConsensus(c *protocol.Consensus) string {
 	if !c.Reserved.IsZero() {
 		text += " reserved=" + formatStateID(&c.Reserved.Write) + "," + formatStateID(&c.Reserved.Update)
 	}
+	if !c.WriteFloor.IsZero() {
+		text += fmt.Sprint(" write_floor=", c.WriteFloor.Nanos())
+	}
 	return text
 }
 

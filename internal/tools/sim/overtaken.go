@@ -78,6 +78,6 @@ func (r *clientRequest) hasSeenOvertaken(reachable []slotView, version protocol.
 	unanswered := slices.DeleteFunc(slices.Clone(reachable), func(v slotView) bool { return answered.Contains(v.slot) })
 	return slices.ContainsFunc(r.cluster.findChangeTimes(r), func(at time.Duration) bool {
 		views := r.cluster.buildViews(r, answered, at)
-		return isOvertaken(views, version) || isFenced(append(views, unanswered...), version)
+		return isSettled(views, version) || isOvertaken(views, version) || isFenced(append(views, unanswered...), version)
 	})
 }

@@ -222,7 +222,7 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
-	if isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(views, version) {
+	if isSettled(views, version) || isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(views, version) {
 		return false
 	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {

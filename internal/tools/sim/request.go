@@ -87,6 +87,8 @@ type clientRequest struct {
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.
 	condition *condition
+	// checkedVersion is the base to which the condition was last applied.
+	checkedVersion protocol.Version
 	// disconnectsAt, unless 0, is when the client stops waiting.
 	disconnectsAt time.Duration
 	// losesFIN hides that from the proxy, unless it probes the client. probeDelay is the round trip of a probe.

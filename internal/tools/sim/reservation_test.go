@@ -24,7 +24,7 @@ func (s *script) failWithClockSkew(kind requestKind, slots protocol.SlotSet, ske
 
 //mutation:requires a version exceeds the reserved ones
 func TestFailedChangeWithWrongClocksReplacesNoLaterPut(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		failed := s.failWithClockSkew(kind, span(0, 3), time.Minute)
 		require.Equal(s.t, span(0, 3), s.findMarkers(failed))
 		s.stop(span(0, 3))
@@ -54,7 +54,7 @@ func TestFailedUpdateWithWrongClocksReplacesNoLaterUpdate(t *testing.T) {
 //
 //mutation:requires a reservation needs 10 slots
 func TestChangeWithNineReservationsSendsNoMarker(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		s.config.usesFastReads = true
 		lost := s.hold(reservationsTo(span(9, 13)))
 		refused := s.requireOutcome(s.begin(0, kind), outcomeRefused)
@@ -84,7 +84,7 @@ func TestCatchUpRestoresReservation(t *testing.T) {
 
 //mutation:requires the client is checked after the reservation
 func TestClientDisconnectsDuringReservation(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		reservations := s.hold(s.via(0, reservationsTo(allSlots)))
 		s.stepServerClocks(time.Minute)
 		abandoned := s.begin(0, kind)
@@ -99,7 +99,7 @@ func TestClientDisconnectsDuringReservation(t *testing.T) {
 
 //mutation:requires a change waits for the probe of its client
 func TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
 		abandoned := s.begin(0, kind)
 		abandoned.disconnectsAt, abandoned.losesFIN = s.now, true
@@ -125,7 +125,7 @@ func (s *script) leaveAfterRecentProof(begin func() *clientRequest, laterKind re
 
 //mutation:requires the probe of a client follows the reservation
 func TestChangeWithARecentProofReplacesNoLaterPut(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		s.requireData(s.leaveAfterRecentProof(func() *clientRequest { return s.begin(0, kind) }, requestPut))
 	})
 }
@@ -171,7 +171,7 @@ func TestChangeWaitsForDistantClient(t *testing.T) {
 
 // The client of the first change leaves while that waits for the servers. Its FIN is lost, and a load balancer answers the probe.
 func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
 		s.begin(0, kind)
 		later := s.change(1, requestPut)
@@ -181,29 +181,11 @@ func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
 	})
 }
 
-//mutation:requires a conditional version fences the reserved ones
-func TestConditionalPutFencesChangeThatHasJustFailed(t *testing.T) {
-	for _, skew := range []time.Duration{0, time.Minute} {
-		runFenceScript(t, func(s *script, kind requestKind) {
-			commits := s.hold(s.via(0, commitsTo(allSlots)))
-			s.failWithClockSkew(kind, allSlots, skew)
-			s.wait(time.Millisecond)
-			first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
-			commits.release()
-			s.requireData(first)
-			second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
-			require.Less(s.t, second.ended-second.started, maxPromptLatency, "a reservation that the base fences delays nothing")
-			s.requireConvergence()
-			s.requireData(second)
-		})
-	}
-}
-
 // Repair may remove such a marker, and a restored disk may then bring it back.
 //
 //mutation:requires a reservation stays under an unconfirmed marker
 func TestUnconfirmedMarkerKeepsReservation(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		failed := s.interrupt(kind, allSlots, span(0, 3))
 		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool {
 			return state.Consensus != nil && state.Consensus.Reserved.Write.Version == failed.version
@@ -212,8 +194,9 @@ func TestUnconfirmedMarkerKeepsReservation(t *testing.T) {
 }
 
 //mutation:requires a conditional change waits for a reserved version
+//mutation:requires a conditional change waits for a running writer
 func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		swap := s.beginIf(1, requestPut, s.v1)
@@ -226,7 +209,7 @@ func TestConditionalPutWaitsForConcurrentChange(t *testing.T) {
 
 //mutation:requires a reservation that looks old is awaited too
 func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -239,19 +222,9 @@ func TestConditionalPutWaitsForConcurrentChangeAfterClockStep(t *testing.T) {
 	})
 }
 
-func TestOldReservationCostsNoRoundTrip(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
-		s.change(1, requestUpdateTags) // The proxy samples the clock of each server.
-		s.interrupt(kind, allSlots, 0)
-		s.wait(2 * timing.Deadline)
-		s.setLag(allSlots, 350*time.Millisecond) // In each direction.
-		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
-	})
-}
-
 //mutation:requires only an earlier reservation requires fences
 func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		reservations, ownCommits := s.hold(reservationsTo(allSlots)), s.hold(s.via(1, commitsTo(allSlots)))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -268,7 +241,7 @@ func TestConditionalPutSucceedsBelowChangeThatReservesLater(t *testing.T) {
 
 //mutation:requires a fenced version is renewed
 func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		reservations := s.hold(reservationsTo(allSlots))
 		change := s.begin(0, kind)
 		s.stepServerClocks(time.Hour)
@@ -279,23 +252,8 @@ func TestChangeThatReservesAfterConditionalPutIsNotFenced(t *testing.T) {
 	})
 }
 
-func TestSlowChangePassesFenceOfConcurrentConditionalPut(t *testing.T) {
-	for _, down := range []protocol.SlotSet{0, span(10, 13)} {
-		runFenceScript(t, func(s *script, kind requestKind) {
-			s.stop(down)
-			commits := s.hold(s.via(0, commitsTo(allSlots)))
-			change := s.begin(0, kind)
-			s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
-			commits.release()
-			s.requireOutcome(change, outcomeSuccess)
-			s.restart(down)
-			s.requireConvergence()
-		})
-	}
-}
-
 func TestChangeSucceedsBesideHeaderUpdateAfterClockStep(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
+	runAtBothVersions(t, func(s *script, kind requestKind) {
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		change := s.begin(0, kind)
@@ -304,43 +262,6 @@ func TestChangeSucceedsBesideHeaderUpdateAfterClockStep(t *testing.T) {
 		commits.release()
 		s.requireOutcome(change, outcomeSuccess)
 		s.requireConvergence()
-	})
-}
-
-func TestAbandonedChangeIsNotRenewed(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
-		commits := s.hold(s.via(0, commitsTo(allSlots)))
-		abandoned := s.begin(0, kind)
-		abandoned.disconnectsAt = s.now
-		swap := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
-		commits.release()
-		s.requireOutcome(abandoned, outcomeRefused)
-		s.requireConvergence()
-		s.requireData(swap)
-	})
-}
-
-// The clocks step back, so only the reservation tells the second conditional PUT the time of the renewal.
-//
-//mutation:requires a renewal is reserved
-func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
-	runFenceScript(t, func(s *script, kind requestKind) {
-		commits := s.hold(s.via(0, commitsTo(allSlots)))
-		s.begin(0, kind)
-		s.stepServerClocks(time.Hour)
-		first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
-		s.stepServerClocks(-time.Hour)
-		reservations := s.hold(reservationsTo(allSlots))
-		commits.release()
-		renewedCommits := s.hold(s.via(0, commitsTo(allSlots)))
-		reservations.release()
-		s.proxies[0].crash()
-		s.proxies[0].restart()
-		s.wait(time.Millisecond)
-		second := s.requireOutcome(s.beginIf(1, requestPut, first), outcomeSuccess)
-		renewedCommits.release()
-		s.requireConvergence()
-		s.requireData(second)
 	})
 }
 

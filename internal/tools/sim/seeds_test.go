@@ -18,15 +18,6 @@ func expectSeedViolation(t *testing.T, seed uint64, expectedDetail string) {
 	require.Contains(t, violation.Detail, expectedDetail)
 }
 
-func TestKnownIssueWriteBackReplyMakesReadReturnFencedChange(t *testing.T) {
-	expectSeedViolation(t, 970982776, "PUT#12 a via p2 replaces the acknowledged PUT#17")
-}
-
-// The client has disconnected before the renewal, but the refusal check still requires a success.
-func TestKnownIssueRefusalCheckRejectsAbandonedRenewal(t *testing.T) {
-	expectSeedViolation(t, 970973606, "DELETE#30 a via p0 was refused (the current state could not be committed)")
-}
-
 func TestKnownIssueOldReservedUpdateRefusesConditionOnTags(t *testing.T) {
 	expectSeedViolation(t, 970999619, "#12 a if data=5 tags=8 via p2 was refused (concurrent requests outbid every ballot)")
 }

@@ -28,6 +28,8 @@ type server struct {
 	faultAt time.Duration
 	// damagedAt is the last time at which a fragment of each key was corrupted or marked as damaged, or 0.
 	damagedAt [keyCapacity]time.Duration
+	// reservedAt is the last time at which the reservation of a PUT or DELETE of each key was admitted, or 0.
+	reservedAt [keyCapacity]time.Duration
 	// hasLostData is set from the loss of a disk, in lossEpoch, until nothing relies on what it had.
 	hasLostData bool
 	lossEpoch   protocol.Epoch
@@ -46,7 +48,8 @@ type memory struct {
 	// waiting holds the admitted calls, whose connections a crash resets.
 	waiting []*call
 	// held holds the calls that wait for a join.
-	held []*call
+	held         []*call
+	reservations *protocol.ReservationLog
 
 	// partitionMemory is nil while the server is down.
 	partitionMemory *protocol.PartitionMemory
@@ -78,7 +81,7 @@ func newServer(c *cluster, index int) *server {
 func (s *server) start(partition *protocol.Partition) {
 	c := s.cluster
 	s.boot()
-	s.memory, s.faultAt = memory{isRebuilding: true, partitionMemory: new(protocol.PartitionMemory)}, c.now
+	s.memory, s.faultAt = memory{isRebuilding: true, partitionMemory: new(protocol.PartitionMemory), reservations: new(protocol.ReservationLog)}, c.now
 	for _, r := range s.records {
 		s.sequence = max(s.sequence, r.sequence)
 	}
@@ -191,6 +194,10 @@ func (s *server) executeRequest(call *call) {
 // enqueueChange executes an admitted change. acknowledge may be nil.
 func (s *server) enqueueChange(k *key, request *protocol.Request, acknowledge func()) {
 	view, now := s.disk.partition, s.getInstant()
+	s.reservations.RecordRequest(request, now, timing)
+	if request.Kind == protocol.RequestReserve && !request.Consensus.Reserved.Write.Version.IsZero() {
+		s.reservedAt[k.index] = s.cluster.now
+	}
 	apply := func() {
 		data := s.admitCopy(&request.Fragment)
 		mutation := request.GetMutation(view, now)
@@ -229,6 +236,9 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 	if state := &s.records[k.index].KeyState; status == protocol.StatusOK && !s.reportDigest(state, request, reply) {
 		state.Report(request, reply)
 		s.partitionMemory.ReportRegistrations(request, reply)
+		if s.usesFormat4() {
+			s.reservations.ReportExpiry(k.name, reply, timing)
+		}
 		if version, isSelected := state.SelectVersion(&request.Fetch); isSelected {
 			s.readFragments(k, &request.Fetch, version, reply)
 			reply.LacksCopy = request.Fetch.AcceptsCopy && !s.cluster.config.streamsFragments && state.LacksCopy(s.disk.partition.Slot, version)

@@ -55,6 +55,7 @@ func TestSeedsPass(t *testing.T) {
 		"upload: aborted", "upload: completed conditionally", "upload: copied the part", "upload: repeated completion met a later change",
 		"conditional: created a key", "conditional: replaced a version", "conditional: lost after its accept", "conditional: withdrew its proposal",
 		"conditional: proposed another's change", "conditional: an update resolved a guard", "repair: resolved an open ballot",
+		"conditional: passed a settled version", reasonReservationRunning, reasonSettlementVoters,
 		"write: handed off a fragment", reasonFewServers, reasonNoQuorum, reasonUnrebuildable,
 	}
 	for _, f := range faults {

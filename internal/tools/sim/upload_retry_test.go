@@ -9,10 +9,11 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// runRetryScript runs body with reservations, once for each kind of the change that fails between two attempts.
+// runRetryScript runs body at cluster version 3, once for each kind of the change that fails between two attempts.
 func runRetryScript(t *testing.T, body func(s *script, u *upload, kind requestKind)) {
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		runUploadScript(t, func(s *script, u *upload) {
+			s.upgrade = noUpgrade
 			body(s, u, kind)
 		})
 	}
@@ -38,7 +39,7 @@ func (s *script) beginConfirmation() *clientRequest {
 	return s.sendRequest(1, r)
 }
 
-//mutation:requires a repeated completion fences the changes that have failed since its claim
+//mutation:requires a repeated completion settles the changes that have failed since its claim
 func TestFailedChangeReplacesNoRetriedCompletion(t *testing.T) {
 	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
 		s.decideWithoutCommit()
@@ -49,7 +50,7 @@ func TestFailedChangeReplacesNoRetriedCompletion(t *testing.T) {
 	})
 }
 
-//mutation:requires a repeated completion fences the changes that have failed since its claim
+//mutation:requires a repeated completion settles the changes that have failed since its claim
 func TestFailedChangeReplacesNoRetryOfAPublishedCompletion(t *testing.T) {
 	for _, deletesRecord := range []bool{false, true} {
 		runRetryScript(t, func(s *script, u *upload, kind requestKind) {

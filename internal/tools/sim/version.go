@@ -43,9 +43,11 @@ func drawUpgrade(seed uint64, processCount int) upgrade {
 }
 
 // getClusterVersion returns the cluster version that p has adopted. It never decreases.
-func (p *process) getClusterVersion() format.Version {
+func (p *process) getClusterVersion() format.Version { return p.getClusterVersionAt(p.cluster.now) }
+
+func (p *process) getClusterVersionAt(at time.Duration) format.Version {
 	rise := &p.cluster.upgrade
-	elapsed := p.cluster.now - rise.startTime
+	elapsed := at - rise.startTime
 	if elapsed < 0 || p.index < len(rise.delays) && elapsed < rise.delays[p.index] {
 		return format.Version3
 	}

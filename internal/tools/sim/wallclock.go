@@ -39,6 +39,7 @@ func (r *clientRequest) getOrigin() protocol.Origin {
 	if isExpiry := r.kind == requestDelete && r.condition != nil && r.condition.tags != 0; isExpiry {
 		origin.WallNanos = 0
 	}
+	r.cluster.hasVersion3Requests = r.cluster.hasVersion3Requests || !origin.UsesFormat4
 	return origin
 }
 

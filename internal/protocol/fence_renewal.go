@@ -4,7 +4,7 @@ import "ecstore/internal/base/mutation"
 
 // A fence cannot tell a failed change from a slow one, or from one with a wrong clock. Only the writer can: if its client
 // still waits after a fence has refused it, that fence belongs to no later change. The writer then renews its version, which
-// keeps its position. See docs/design/conditional-writes.md.
+// keeps its position. See docs/formats/fences.md.
 
 // maxRenewalCount keeps the tags of the renewals above tagConfirm.
 const maxRenewalCount = int(tagReserve-tagConfirm-1) / 2

@@ -15,6 +15,7 @@ func runAfterFailedChange(t *testing.T, slots protocol.SlotSet, body func(s *scr
 	for _, kind := range []requestKind{requestPut, requestDelete} {
 		for _, hasReservation := range []bool{true, false} {
 			runScript(t, func(s *script) {
+				s.upgrade = noUpgrade
 				failed := s.interrupt(kind, allSlots, slots)
 				if !hasReservation {
 					s.eraseReservations()
@@ -49,6 +50,7 @@ func TestRepairRemovesFailedChangeAboveLaterConditionalDelete(t *testing.T) {
 
 func TestRepairRemovesFailedPutAboveLaterCreate(t *testing.T) {
 	runEmptyScript(t, func(s *script) {
+		s.upgrade = noUpgrade
 		s.interrupt(requestPut, allSlots, span(0, 3))
 		s.stop(span(0, 3))
 		s.wait(failedChangeWindow + time.Millisecond)
@@ -88,6 +90,7 @@ func TestRequestsDoNotSpreadOvertakenVersionDuringSecondOutage(t *testing.T) {
 func TestConditionalPutCommitsReachableFailedChangeFirst(t *testing.T) {
 	for _, slots := range []protocol.SlotSet{only(0), span(0, 8)} {
 		runAfterFailedChange(t, slots, func(s *script, failed *clientRequest) {
+			s.wait(2 * time.Hour) // Beside a recent boot the prepare can take a further round trip, which outlasts the hedge.
 			s.setLag(slots, time.Millisecond)
 			if swap := s.beginIf(1, requestPut, s.v1); failed.kind == requestPut {
 				s.requireOutcome(swap, outcomeMismatch)
@@ -103,6 +106,7 @@ func TestConditionalPutCommitsReachableFailedChangeFirst(t *testing.T) {
 // Four servers do not reply, and only 8 fragments of the failed PUT are reachable.
 func TestConditionalPutOvertakesFailedPutWithoutEnoughFragments(t *testing.T) {
 	runScript(t, func(s *script) {
+		s.upgrade = noUpgrade
 		s.interrupt(requestPut, span(0, 11), span(4, 5))
 		s.eraseReservations() // A reservation would make the conditional PUT wait for its writer.
 		s.wait(failedChangeWindow + time.Millisecond)

@@ -1,0 +1,208 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// A PUT or DELETE that has failed on a few servers sorts above the direct successor of every older version, and a read
+// could commit it at any later time. A conditional change therefore passes a reserved version only once that is settled:
+// it is committed, or it has no marker and can no longer get one. See docs/design/conditional-writes.md.
+
+// ErrUnsettled matches each refusal of a change whose base an earlier PUT or DELETE may still replace.
+const ErrUnsettled Refusal = "an earlier PUT or DELETE of the key is unfinished"
+
+// UnsettledError is an ErrUnsettled with its cause. Its text is meant for the client.
+type UnsettledError string
+
+// The causes of an ErrUnsettled.
+const (
+	errWriterRunning  UnsettledError = "its deadline of 5 s has not passed"
+	errMissingVoters  UnsettledError = "its outcome is unknown until all 14 servers of the key are up and have caught up"
+	errUnusableMarker UnsettledError = "repair has not yet committed or removed it"
+)
+
+func (e UnsettledError) Error() string { return string(ErrUnsettled) + ", and " + string(e) }
+func (UnsettledError) Unwrap() error   { return ErrUnsettled }
+
+// A conditional change reads a key with a reservation at intervals that grow by a factor of 4 between these bounds.
+const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisecond, 256 * time.Millisecond
+
+// settlement is the progress of a ConditionalChange in settling the versions that were reserved when it began.
+type settlement struct {
+	// reserved is Reservation.Write of the first read. It covers every change that had failed before that read began.
+	reserved StateID
+	hasRead  bool
+	// running is reservationReport.running of the latest read.
+	running      Version
+	pollInterval time.Duration
+	// writeFloor is zero until a prepare has shown that no writer of a reserved version is running. Later prepares store it.
+	writeFloor DataTimestamp
+	// minTimestamp is writeFloor if the latest prepare has completed the settlement, and otherwise zero.
+	minTimestamp DataTimestamp
+}
+
+// reservationReport summarizes the reservations in the replies to a read or a prepare.
+type reservationReport struct {
+	// highest has, by slot, the newer of its marker and its reserved version.
+	highest [SlotCount]Version
+	// running is the newest reserved version of a server that has received a reservation within the last deadline.
+	running Version
+}
+
+func (r *reservationReport) recordReply(slot Slot, reply *Reply) {
+	r.highest[slot] = reply.State.ID.Version
+	if reply.Consensus == nil {
+		return
+	}
+	reserved := reply.Consensus.Reserved.Write.Version
+	r.highest[slot] = maxVersion(r.highest[slot], reserved)
+	if !reply.IsReservationExpired {
+		r.running = maxVersion(r.running, reserved)
+	}
+}
+
+// chooseWriteFloor requires a reply of each slot. The result exceeds every version that CommitQuorum slots have reserved. It is
+// below the timestamp of every change that has seen such a reservation, so it refuses no PUT or DELETE that is running.
+func (r *reservationReport) chooseWriteFloor() DataTimestamp {
+	sorted := r.highest
+	slices.SortFunc(sorted[:], Version.Compare)
+	return getWriteFloor(sorted[MaxUnavailableSlots])
+}
+
+func maxVersion(a, b Version) Version {
+	if a.Compare(b) < 0 {
+		return b
+	}
+	return a
+}
+
+// recordRead follows each read of the base.
+func (s *settlement) recordRead(read *clockedRead) {
+	s.running = read.reservations.running
+	if !s.hasRead {
+		s.reserved, s.hasRead = read.clock.reserved.Write, true
+	}
+}
+
+// followsFailedChanges reports whether c, once it has succeeded, must not be replaced by a change that had failed before it began.
+func (c *ConditionalChange) followsFailedChanges() bool {
+	return c.writesVersion() || c.confirmsPublication()
+}
+
+// needsSettlement reports whether a version that was reserved before c began sorts above the base.
+func (c *ConditionalChange) needsSettlement() bool {
+	return c.write.origin.UsesFormat4 && c.followsFailedChanges() && c.own == nil && c.settlement.reserved.Version.Compare(c.base.ID.Version) > 0 &&
+		!mutation.IsDisabled("a conditional change passes only settled versions")
+}
+
+// awaitReservedVersion gives a running writer of a reserved version time to commit it, until the reply timeout. It
+// reports whether it has scheduled the next step.
+func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
+	if !c.write.origin.UsesFormat4 {
+		return c.awaitFenceMargin()
+	}
+	if !c.needsSettlement() || c.settlement.running.Compare(c.base.ID.Version) <= 0 || !c.mayAwaitWriter() {
+		return false
+	}
+	c.pollReservedVersion()
+	return true
+}
+
+func (c *ConditionalChange) mayAwaitWriter() bool {
+	return !c.hasTimedOut && !mutation.IsDisabled("a conditional change waits for a running writer")
+}
+
+func (c *ConditionalChange) pollReservedVersion() {
+	s := &c.settlement
+	s.pollInterval = min(max(4*s.pollInterval, minReservationPollInterval), maxReservationPollInterval)
+	c.sleep(s.pollInterval, func() {
+		c.wallNanos = 0 // readBase then queries the time if the clocks in its replies disagree.
+		c.readBase(c.evaluateBase)
+	})
+}
+
+// provesUnreserved reports whether VoteQuorum voters lack a reservation above base. No change above it has then sent a marker.
+func (r *ballotRound) provesUnreserved(base Version) bool {
+	unreservedCount := 0
+	for slot := range r.voters.All() {
+		if r.reservations.highest[slot].Compare(base) <= 0 {
+			unreservedCount++
+		}
+	}
+	if mutation.IsDisabled("a reservation is incomplete only if 5 voters lack it") {
+		unreservedCount++
+	}
+	return unreservedCount >= VoteQuorum && !mutation.IsDisabled("an incomplete reservation needs no settlement")
+}
+
+// settleReservations follows a prepare without a pending proposal. It calls next once no change that had failed before c
+// began can replace a successor of the base that has at least settlement.minTimestamp.
+func (c *ConditionalChange) settleReservations(next func()) {
+	s, promises, base := &c.settlement, c.promises, c.base.ID.Version
+	s.minTimestamp = DataTimestamp{}
+	if !c.needsSettlement() || promises.provesUnreserved(base) {
+		next()
+		return
+	}
+	isRunning := promises.reservations.running.Compare(base) > 0 && !mutation.IsDisabled("a settlement outlasts the writer")
+	hasAllVoters := promises.voters == AllSlots && promises.Assignment.Joining == 0 || mutation.IsDisabled("a settlement needs 14 voters")
+	hasMarker := slices.ContainsFunc(promises.versions[:], func(version Version) bool { return version.Compare(base) > 0 }) &&
+		!mutation.IsDisabled("a version with a marker is not settled")
+	switch storedFloor := promises.consensus.WriteFloor; {
+	case isRunning && c.mayAwaitWriter():
+		c.pollReservedVersion()
+	case promises.isContended && !c.hasTimedOut:
+		c.backOff()
+	case promises.isContended:
+		c.refuse(ErrContended)
+	case !hasAllVoters:
+		c.refuse(errMissingVoters)
+	case isRunning:
+		c.refuse(errWriterRunning)
+	case hasMarker:
+		c.refuse(errUnusableMarker)
+	case mutation.IsDisabled("a second prepare follows the end of the writer"):
+		s.minTimestamp = promises.reservations.chooseWriteFloor()
+		next()
+	case storedFloor.IsZero():
+		// A slot that has missed the reservation may have replied before the last commit of the writer arrived.
+		s.writeFloor = promises.reservations.chooseWriteFloor()
+		c.prepare()
+	default:
+		s.minTimestamp = storedFloor
+		next()
+	}
+}
+
+// findUnfinished returns the newest unconditional version above base that a slot has reported, unless that is settled or overtaken.
+// Only a voter is believed about a version that a reclaimed tombstone may have deleted.
+func (r *ballotRound) findUnfinished(base *StateID) (_ Version, exists bool) {
+	newest := base.Version
+	for slot, id := range &r.states {
+		isBelieved := r.voters.Contains(Slot(slot)) || id.Version.Timestamp.Compare(r.reclaimed) > 0
+		if isBelieved && id.Version.Rank == 0 && id.Version.Compare(newest) > 0 {
+			newest = id.Version
+		}
+	}
+	isSettled := newest.isBelowWriteFloor(r.accepted.WriteFloor) && !mutation.IsDisabled("a proposer commits no settled version")
+	return newest, newest != base.Version && !isSettled && !r.showsOvertaker(base, newest)
+}
+
+// yieldsToUnfinished reports whether c commits an unfinished version that its promises show.
+func (c *ConditionalChange) yieldsToUnfinished() bool {
+	return c.followsFailedChanges() && !c.prefersFence()
+}
+
+// commitUnfinished writes version back if the write-back rule allows that, and calls next in any case.
+func (c *ConditionalChange) commitUnfinished(version Version, next func()) {
+	c.surveyFragments(fragmentSurvey{version: version, skipsSlowSlots: !c.write.origin.UsesFormat4}, func(survey *fragmentSurvey, err error) {
+		if err != nil {
+			next()
+			return
+		}
+		c.commitOther(survey.state, func(error) { next() })
+	})
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/protocol"
+)
+
+// The reasons for which a conditional change may be refused beside a reserved version.
+const (
+	reasonReservationRunning = "refusal: a conditional change met a reservation within the deadline of its writer"
+	reasonSettlementVoters   = "refusal: a conditional change met an expired reservation, and fewer than 14 voters"
+	reasonUnusableMarker     = "refusal: a conditional change met the marker of a failed change that it could not commit"
+)
+
+// hasLineage reports whether id is a conditional version of format 4. It repeats the encoding of package protocol on purpose.
+func hasLineage(id *protocol.StateID) bool {
+	_, writer := id.Metadata[protocol.RegisterDate].Parts()
+	return writer>>63 != 0
+}
+
+// findUnsettledReason returns why r, which has failed with protocol.ErrUnsettled, could not settle the reserved versions, or "".
+func (r *clientRequest) findUnsettledReason() string {
+	c := r.cluster
+	base := r.checkedVersion
+	var reserved, marked protocol.SlotSet
+	for slot := range protocol.AllSlots.All() {
+		for record := c.getHolder(slot).records[r.key.index]; record != nil; record = record.previous {
+			if record.Consensus != nil && record.Consensus.Reserved.Write.Version.Compare(base) > 0 {
+				reserved.Add(slot)
+			}
+			if record.State.ID.Version.Compare(base) > 0 {
+				marked.Add(slot)
+			}
+			if record.since < r.started {
+				break
+			}
+		}
+	}
+	steadyVoters := r.findPromisingVoters()
+	switch {
+	case (steadyVoters &^ reserved &^ marked).Count() >= voteQuorum:
+		return ""
+	case steadyVoters != protocol.AllSlots:
+		return reasonSettlementVoters
+	case slices.ContainsFunc(c.servers, r.mayShowRunningWriter):
+		return reasonReservationRunning
+	case marked != 0:
+		return reasonUnusableMarker
+	}
+	return ""
+}
+
+// findPromisingVoters returns the slots that have answered the last prepare of r as voters. It includes a slot whose
+// reply r could have awaited.
+func (r *clientRequest) findPromisingVoters() (voters protocol.SlotSet) {
+	var promise *protocol.Ballot
+	for _, call := range slices.Backward(r.driver.calls) {
+		ballot := call.request.Consensus
+		if call.request.Kind != protocol.RequestBallot || ballot.Accepted == ballot.Promise || call.isRerouted {
+			continue
+		}
+		if promise == nil {
+			promise = &ballot.Promise
+		}
+		isAnswered := call.isResolved && call.status == protocol.StatusOK && call.resolvedAt-call.sentAt <= maxPromptLatency
+		isAwaitable := !call.isResolved && !call.isUnsent && r.cluster.now-call.sentAt <= maxPromptLatency && r.cluster.now-r.started < replyTimeout-maxPromptLatency
+		if ballot.Promise == *promise && (isAnswered || isAwaitable) && r.wasVoterSince(call.slot, call.sentAt) {
+			voters.Add(call.slot)
+		}
+	}
+	return voters &^ r.driver.joining
+}
+
+// wasVoterSince reports whether the holder of slot has been a voter for the key of r without an interruption.
+func (r *clientRequest) wasVoterSince(slot protocol.Slot, since time.Duration) bool {
+	s := r.cluster.getHolder(slot)
+	before := s.disk.findAt(since)
+	return s.isUp && before.boot == s.disk.boot && before.partition.IsVoter() && s.disk.partition.IsVoter() &&
+		s.records[r.key.index].findAt(since).Abstention == protocol.ReplicaVoter && s.records[r.key.index].Abstention == protocol.ReplicaVoter
+}
+
+// mayShowRunningWriter reports whether s may have told r that the deadline of a reservation of its key had not passed.
+func (r *clientRequest) mayShowRunningWriter(s *server) bool {
+	// The clock of s can be 1% slow.
+	expiry := timing.GetDeadlineWait() * 102 / 100
+	latest := max(s.reservedAt[r.key.index], s.bootedAt)
+	return s.isUp && (r.started-latest <= expiry || s.getClusterVersionAt(r.started) < format.Version4)
+}
+
+// checkUnsettledRefusal reports whether r has failed with protocol.ErrUnsettled, and requires a reason for that.
+func (c *cluster) checkUnsettledRefusal(r *clientRequest) (isUnsettled bool) {
+	if !errors.Is(r.err, protocol.ErrUnsettled) {
+		return false
+	}
+	reason := r.findUnsettledReason()
+	if reason == "" {
+		c.fail(CheckRefusal, "%v was refused (%v) although every reserved version was settled", r, r.err)
+		return true
+	}
+	c.log("%v %s", r, reason)
+	c.counters.add(reason)
+	return true
+}
+
+// isSettled reports whether views prove the unconditional version uncommitted, and show a write floor that covers it. A
+// read must then not write version back.
+func isSettled(views []slotView, version protocol.Version) bool {
+	return version.Rank == 0 && hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) < 0 }) &&
+		slices.ContainsFunc(views, func(v slotView) bool {
+			return v.Consensus != nil && v.Consensus.WriteFloor.Compare(version.Timestamp) >= 0
+		})
+}
