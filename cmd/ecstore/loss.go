@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,14 +41,10 @@ type unreadableObject struct {
 	MayRecover bool `json:"may_recover"`
 }
 
-// useRemainingServers is useStore with a store that sends nothing to the servers of control.Operator.FindAbandonedServers.
+// useRemainingServers is useStore with a store that sends nothing to silent, which is from control.Operator.FindSilentServers.
 // Each timeout or connection error of a read is then caused by a server whose disk does not count as lost.
-func (s *operatorSession) useRemainingServers(ctx context.Context, use func(object.Store) error) error {
+func (s *operatorSession) useRemainingServers(ctx context.Context, silent []protocol.NodeID, use func(object.Store) error) error {
 	mapCache, err := s.LoadMapCache(ctx)
-	if err != nil {
-		return err
-	}
-	abandoned, err := s.FindAbandonedServers(ctx, s.credentials, mapCache.GetMap())
 	if err != nil {
 		return err
 	}
@@ -56,7 +53,7 @@ func (s *operatorSession) useRemainingServers(ctx context.Context, use func(obje
 	defer client.Close()
 	closedClient.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: mapCache.GetMap, Timing: protocol.DefaultTiming})
-	for _, id := range abandoned {
+	for _, id := range silent {
 		// Each call to a peer of closedClient fails synchronously with rpc.ErrClosed.
 		node := cluster.GetNode(id)
 		node.Peer = closedClient.GetPeer(uint32(id), node.Peer.Address())
@@ -77,14 +74,23 @@ func (s verifyingStore) VerifyRefusal(key string) bool {
 	var read verifyingRead
 	read.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
 		protocol.ReadOptions{Sink: &read, Conditional: true})
-	return read.confirmsRefusal(run.Execute(&read))
+	read.stream, run.Attacher = protocol.StreamID(rand.Uint64()), &read
+	err := run.Execute(&read)
+	streams := transfer.Streams{Nodes: run.Nodes, ControlLane: rpc.LaneInteractive}
+	streams.CloseStream(read.stream, run.GetContacted())
+	return read.confirmsRefusal(err)
 }
 
-// verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, and retains no bytes.
+// verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, opens the
+// others as a Get does, and retains no bytes.
 type verifyingRead struct {
 	protocol.Read
+	stream               protocol.StreamID
 	hasUnavailableSource bool
 }
+
+// Attach implements coordinator.Attacher.
+func (r *verifyingRead) Attach(request *protocol.Request) { request.Fetch.Stream = r.stream }
 
 // HandleReply implements protocol.Operation.
 func (r *verifyingRead) HandleReply(source protocol.Slot, tag protocol.Tag, reply *protocol.Reply) {
@@ -98,13 +104,13 @@ func (r *verifyingRead) HandleError(source protocol.Slot, tag protocol.Tag) {
 	r.Read.HandleError(source, tag)
 }
 
-// NeedsBytes implements protocol.FragmentSink. A version that is not inline has no whole copy.
-func (r *verifyingRead) NeedsBytes(state protocol.State) bool { return transfer.IsInline(state.Marker) }
+// NeedsBytes implements protocol.FragmentSink.
+func (r *verifyingRead) NeedsBytes(protocol.State) bool { return true }
 
 // AcceptFragment implements protocol.FragmentSink.
 func (r *verifyingRead) AcceptFragment(_ protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
 	if !transfer.IsInline(state.Marker) {
-		return false
+		return true
 	}
 	layout := erasure.NewLayout(state.Marker)
 	buffer := fetch.Buffer{Stripe: layout.GetFirstStripe()}
@@ -113,9 +119,6 @@ func (r *verifyingRead) AcceptFragment(_ protocol.Slot, state *protocol.State, f
 
 // confirmsRefusal takes the error of the finished read.
 func (r *verifyingRead) confirmsRefusal(err error) bool {
-	if err == nil {
-		return r.Result().IsLive() && !r.NeedsBytes(*r.Result())
-	}
 	refusal, isRefusal := errors.AsType[protocol.Refusal](err)
 	return isRefusal && refusal != protocol.ErrDeadline && !r.hasUnavailableSource
 }
@@ -123,8 +126,12 @@ func (r *verifyingRead) confirmsRefusal(err error) bool {
 func newListUnreadableCommand() *cobra.Command {
 	var includeRecoverable bool
 	command := newOperatorCommand("list-unreadable", "List the lost objects, one per line, and fail if others are unreadable but may recover", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		return s.useRemainingServers(ctx, func(store object.Store) error {
-			return printUnreadable(s, s.ListUnreadable(ctx, s.credentials, store), includeRecoverable)
+		silent, err := s.FindSilentServers(ctx, s.credentials)
+		if err != nil {
+			return err
+		}
+		return s.useRemainingServers(ctx, silent, func(store object.Store) error {
+			return printUnreadable(s, s.ListUnreadable(ctx, s.credentials, store, silent), includeRecoverable)
 		})
 	})
 	command.Flags().BoolVar(&includeRecoverable, "include-recoverable", false, "also list the objects that may become readable again, which must not be deleted")
@@ -162,7 +169,7 @@ func printUnreadable(s *operatorSession, keys iter.Seq2[control.UnreadableKey, e
 		}
 	}
 	if len(abandonedServers) > 0 {
-		fmt.Fprintf(s.errorOutput, "The disks of these removed servers count as lost: %s. If one can still be read, start its server and repeat the command before you delete an object.\n",
+		fmt.Fprintf(s.errorOutput, "The disks of these removed servers count as lost: %s.\n",
 			strings.Join(slices.Sorted(maps.Keys(abandonedServers)), " "))
 	}
 	if omittedCount > 0 {
@@ -175,9 +182,13 @@ func printUnreadable(s *operatorSession, keys iter.Seq2[control.UnreadableKey, e
 func newAcceptLossCommand() *cobra.Command {
 	var isConfirmed bool
 	command := newOperatorCommand("accept-loss", "Make partitions that have lost more than four disks writable again", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
+		silent, err := s.FindSilentServers(ctx, s.credentials)
+		if err != nil {
+			return err
+		}
 		var loss *control.Loss
-		err := s.useRemainingServers(ctx, func(store object.Store) (err error) {
-			loss, err = s.FindLoss(ctx, s.credentials, store)
+		err = s.useRemainingServers(ctx, silent, func(store object.Store) (err error) {
+			loss, err = s.FindLoss(ctx, s.credentials, store, silent)
 			return err
 		})
 		if err != nil {
@@ -186,14 +197,18 @@ func newAcceptLossCommand() *cobra.Command {
 		replaceHiddenRecords := func(store object.Store) error {
 			return s.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, s.credentials), loss)
 		}
-		if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
+		if loss.IsEmpty() {
 			// An interrupted run may have left a gap in the catalog's log, which FindLoss does not see.
-			if err := s.useRemainingServers(ctx, replaceHiddenRecords); err != nil {
+			if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
 				return err
 			}
 			return s.printMessage(loss, "No partition is blocked by lost disks.")
 		}
 		printDependentObjects(s, loss)
+		if len(loss.SilentServers) > 0 {
+			fmt.Fprintf(s.errorOutput, "These removed servers do not respond, and their disks will count as lost: %s. If one of the disks can still be read, start its server first.\n",
+				strings.Join(loss.SilentServers, " "))
+		}
 		if !isConfirmed {
 			if err := confirmLoss(ctx, s, loss); err != nil {
 				return err
@@ -203,7 +218,7 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useRemainingServers(ctx, replaceHiddenRecords); err != nil {
+		if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))

@@ -53,6 +53,26 @@ func TestOverloadedServerConfirmsNoRefusal(t *testing.T) {
 	}
 }
 
+// A Get has failed because some servers shed its requests. They now open their fragments of the large object.
+func TestIntactLargeObjectConfirmsNoRefusal(t *testing.T) {
+	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
+	state := protocol.State{ID: id, Marker: &protocol.Marker{Size: 1 << 30}}
+	for fragmentCount, expected := range map[protocol.Slot]bool{protocol.DataFragmentCount: false, protocol.DataFragmentCount - 1: true} {
+		var sender recordingSender
+		var read verifyingRead
+		read.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &read, Conditional: true})
+		read.Start()
+		for index := 0; !read.IsFinished(); index++ {
+			slot, reply := sender.slots[index], protocol.Reply{State: state, Confirmed: id, FragmentVersion: id.Version.ID}
+			if slot < fragmentCount {
+				reply.Held, reply.Fragments = 1<<slot, []protocol.FragmentData{{Index: slot}}
+			}
+			read.HandleReply(slot, sender.tags[index], &reply)
+		}
+		require.Equal(t, expected, read.confirmsRefusal(read.Err()), "fragment_count=%d", fragmentCount)
+	}
+}
+
 func TestAcceptLossAdvisesDeletionBeforeSafeToDestroy(t *testing.T) {
 	message := formatAcceptedLoss(&control.Loss{DependentObjects: 1, RequiredServers: []string{"storage-0"}})
 	require.Regexp(t, "Overwrite or delete .* afterwards until `ecstore node safe-to-destroy storage-0`", message)

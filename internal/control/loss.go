@@ -41,6 +41,9 @@ type Loss struct {
 	DependentKeys []string `json:"dependent_keys,omitempty"`
 	// RequiredServers names the running, removed servers of the partitions that have DependentObjects, in sorted order.
 	RequiredServers []string `json:"required_servers,omitempty"`
+	// SilentServers names, in sorted order, the removed servers that do not respond, and whose disks AcceptLoss declares lost. Each
+	// belongs to one of Partitions, or to a partition with an unreadable object.
+	SilentServers []string `json:"silent_servers,omitempty"`
 	// SkippedPartitions holds the partitions that refuse writes and have a server that is neither working nor removed.
 	SkippedPartitions []protocol.PartitionID `json:"skipped_partitions,omitempty"`
 	// SkipReason names those servers for the last of SkippedPartitions.
@@ -50,10 +53,16 @@ type Loss struct {
 
 	// passedComparisons lets checkMarkers scan a partition again only if its servers have changed.
 	passedComparisons map[protocol.PartitionID]markerComparison
+	// silentIDs identifies SilentServers, since the name of a removed server can be used again.
+	silentIDs []protocol.NodeID
 }
 
+// IsEmpty reports whether there is nothing for an operator to confirm.
+func (l *Loss) IsEmpty() bool { return len(l.Partitions)+len(l.HiddenKeys)+len(l.SilentServers) == 0 }
+
 // FindLoss fails if it finds no loss only because servers are down that may return, or if a write is known only to failing servers.
-func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials, store object.Store) (*Loss, error) {
+// silent is from FindSilentServers.
+func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentials, store object.Store, silent []protocol.NodeID) (*Loss, error) {
 	cluster, err := o.queryCluster(ctx, credentials)
 	if err != nil {
 		return nil, err
@@ -86,8 +95,11 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 			loss.Partitions, loss.UnreadableObjects = append(loss.Partitions, partition), loss.UnreadableObjects+unreadableCount
 			loss.addDependentKeys(cluster, partition, dependentKeys)
 		}
+		if isBlocked || unreadableCount > 0 {
+			loss.addSilentServers(cluster, partition, silent)
+		}
 	}
-	if len(loss.Partitions)+len(loss.HiddenKeys) == 0 {
+	if loss.IsEmpty() {
 		return loss, errAwaited
 	}
 	if err := cluster.Map.ClusterVersion.Require(format.MinOperational, "accepting a loss"); err != nil {
@@ -118,6 +130,9 @@ func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.Part
 
 // AcceptLoss returns once the partitions of loss take writes. It deletes nothing, and can be repeated.
 func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credentials, loss *Loss) error {
+	if err := o.abandonSilentServers(ctx, credentials, loss); err != nil {
+		return err
+	}
 	prober := newOperatorProber(credentials)
 	defer prober.close()
 	var errPrevious error
@@ -210,11 +225,16 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *prober, cl
 		if m.Version != cluster.Map.Version {
 			return nil
 		}
-		err := m.AbandonRemovedHolders(partitions, down, proposer.Full)
-		if err == nil && proposer.ChooseAssignments(cluster.Map, m) > 0 {
+		if err := m.AbandonRemovedHolders(partitions, down, proposer.Full); err != nil {
+			return err
+		}
+		if err := prober.withdrawVotes(ctx, cluster, m); err != nil {
+			return err
+		}
+		if proposer.ChooseAssignments(cluster.Map, m) > 0 {
 			return errNotChosen
 		}
-		return err
+		return nil
 	})
 }
 

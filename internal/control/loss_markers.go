@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -84,7 +85,8 @@ func (s *partitionScanner) coversServer(ctx context.Context, server *rpc.Peer) (
 	// With the first epoch the server has no assignment to store, for which its disk would fail the listing.
 	assignment := protocol.Assignment{Epoch: 1, Nodes: s.m.Partitions[s.partition].Nodes}
 	for page := (&protocol.ScanReply{More: true, Next: protocol.ScanResume{Phase: protocol.ScanChanges}}); page.More; {
-		if page, err = exchangeScan(ctx, server, &protocol.ScanRequest{Partition: s.partition, Assignment: assignment, ScanResume: page.Next}); err != nil {
+		request := &protocol.ScanRequest{Partition: s.partition, Assignment: assignment, ScanResume: page.Next, IsInspection: s.m.ClusterVersion >= format.Version4}
+		if page, err = exchangeScan(ctx, server, request); err != nil {
 			return false, err
 		}
 		if isCovered, err := s.coversEntries(ctx, page.Entries); !isCovered {

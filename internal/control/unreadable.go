@@ -8,12 +8,12 @@ import (
 	"io"
 	"iter"
 	"reflect"
-	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/health"
 	"ecstore/internal/fetch"
@@ -38,21 +38,29 @@ type UnreadableKey struct {
 	health.KeyCondition
 	// RecoveryStep says what may make the key readable again, and is empty for a lost key. A scan sets it after a timeout, and ListUnreadable for all other causes.
 	RecoveryStep string
-	// AbandonedServers names the removed servers of Partition that do not report, whose disks count as lost. Only ListUnreadable sets it.
+	// AbandonedServers names the removed servers of Partition that do not report, and whose disks count as lost. Only ListUnreadable sets it.
 	AbandonedServers []string
 }
 
-// assessRecovery returns key with its RecoveryStep and AbandonedServers.
-func assessRecovery(cluster *health.Cluster, key UnreadableKey) UnreadableKey {
-	if awaited := cluster.FormatAwaitedServers(key.Partition); awaited != "" {
-		key.RecoveryStep = describeAwaitedServers(key.Partition, awaited)
-	} else if !key.HasQuorum || key.FragmentCount >= protocol.DataFragmentCount && cluster.Partitions[key.Partition].Voters != protocol.AllSlots {
-		key.RecoveryStep = fmt.Sprintf("partition %d cannot establish the current version: wait until its servers have caught up, and run `ecstore repair accept-loss` if this persists", key.Partition)
-	}
-	for _, id := range health.ListServers(&cluster.Map.Partitions[key.Partition]) {
-		if node := &cluster.Nodes[id-1]; node.State == placement.StateRemoved && node.Status == nil {
+// assessRecovery returns key with its RecoveryStep and AbandonedServers. silent is from FindSilentServers.
+func assessRecovery(cluster *health.Cluster, key UnreadableKey, silent []protocol.NodeID) UnreadableKey {
+	var unconfirmed []string
+	for _, node := range listMissingServers(cluster, key.Partition, silent) {
+		if isDiskLost(cluster.Map, node) {
 			key.AbandonedServers = append(key.AbandonedServers, node.Name)
+		} else {
+			unconfirmed = append(unconfirmed, node.Name)
 		}
+	}
+	awaited := cluster.FormatAwaitedServers(key.Partition)
+	switch {
+	case awaited != "":
+		key.RecoveryStep = describeAwaitedServers(key.Partition, awaited)
+	case len(unconfirmed) > 0:
+		key.RecoveryStep = fmt.Sprintf("partition %d may need the removed servers %s, which do not respond: start them, or run `ecstore repair accept-loss` if their disks are lost",
+			key.Partition, strings.Join(unconfirmed, " "))
+	case !key.HasQuorum || key.FragmentCount >= protocol.DataFragmentCount && cluster.Partitions[key.Partition].Voters != protocol.AllSlots:
+		key.RecoveryStep = fmt.Sprintf("partition %d cannot establish the current version: wait until its servers have caught up, and run `ecstore repair accept-loss` if this persists", key.Partition)
 	}
 	return key
 }
@@ -61,51 +69,16 @@ func describeAwaitedServers(partition protocol.PartitionID, awaited string) stri
 	return fmt.Sprintf("partition %d waits for %s: start these servers, or run `ecstore node replace` on those whose disks are lost", partition, awaited)
 }
 
-// FindAbandonedServers returns the removed holders and former holders of m that neither answer a ping within the deadline
-// of a read nor report to the leader. The store of ListUnreadable, FindLoss and ReplaceHiddenRecords must fail
-// its calls to them without waiting, because a read that times out does not establish a loss.
-func (o *Operator) FindAbandonedServers(ctx context.Context, credentials *security.Credentials, m *placement.Map) ([]protocol.NodeID, error) {
-	var removed []protocol.NodeID
-	for index := range m.Partitions {
-		for _, id := range health.ListServers(&m.Partitions[index]) {
-			if m.GetNode(id).State == placement.StateRemoved && !slices.Contains(removed, id) {
-				removed = append(removed, id)
-			}
-		}
-	}
-	if len(removed) == 0 {
-		return nil, nil
-	}
-	prober := newOperatorProber(credentials)
-	defer prober.close()
-	pingContext, cancel := context.WithTimeout(ctx, protocol.DefaultTiming.Deadline)
-	defer cancel()
-	pingErrors := make([]error, len(m.Nodes))
-	var pings sync.WaitGroup
-	for _, id := range removed {
-		pings.Go(func() {
-			_, pingErrors[id-1] = prober.getNodePeer(m, id).Exchange(pingContext, rpc.LaneInteractive, rpc.Bytes(wire.AppendPing(nil)))
-		})
-	}
-	pings.Wait()
-	cluster, err := o.queryCluster(ctx, credentials)
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(removed, func(id protocol.NodeID) bool {
-		return pingErrors[id-1] == nil || int(id) > len(cluster.Nodes) || cluster.Nodes[id-1].Status != nil
-	}), nil
-}
-
 // ListUnreadable yields the unreadable keys of all partitions, and ends with an error if it cannot
 // examine one. It reads the servers' indexes from this process, and from store the objects that those leave in doubt.
-func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Credentials, store object.Store) iter.Seq2[UnreadableKey, error] {
+// silent is from FindSilentServers.
+func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Credentials, store object.Store, silent []protocol.NodeID) iter.Seq2[UnreadableKey, error] {
 	return func(yield func(UnreadableKey, error) bool) {
 		cluster, err := o.queryCluster(ctx, credentials)
 		prober := newOperatorProber(credentials)
 		defer prober.close()
 		for index := 0; cluster != nil && index < len(cluster.Partitions); index++ {
-			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), store, func(key UnreadableKey) bool { return yield(assessRecovery(cluster, key), nil) })
+			scanErr := prober.scanUnreadable(ctx, cluster, protocol.PartitionID(index), store, func(key UnreadableKey) bool { return yield(assessRecovery(cluster, key, silent), nil) })
 			if errors.Is(scanErr, errScanStopped) {
 				return
 			}
@@ -205,9 +178,9 @@ func (p *prober) scanKeys(ctx context.Context, cluster *health.Cluster, partitio
 		phase = protocol.ScanBacklog
 	}
 	var listedCount int
-	for index, peer := range s.peers[:s.holderCount] {
-		// A disk that fails writes cannot store a new epoch. Its server then describes keys, and lists none.
-		if err := s.examineListing(ctx, peer, phase, visit); err == nil {
+	for index := range s.holderCount {
+		// At version 3, a server whose disk cannot store a new epoch describes keys, and lists none.
+		if err := s.examineListing(ctx, index, phase, visit); err == nil {
 			listedCount++
 		} else if !errors.Is(err, errScanFailed) || !s.isFailing[index] || listedCount == 0 && index == s.holderCount-1 {
 			return err
@@ -216,9 +189,9 @@ func (p *prober) scanKeys(ctx context.Context, cluster *health.Cluster, partitio
 	return nil
 }
 
-func (s *partitionScanner) examineListing(ctx context.Context, peer *rpc.Peer, phase protocol.ScanPhase, visit func(UnreadableKey) bool) (err error) {
+func (s *partitionScanner) examineListing(ctx context.Context, peerIndex int, phase protocol.ScanPhase, visit func(UnreadableKey) bool) (err error) {
 	for page := (&protocol.ScanReply{More: true, Next: protocol.ScanResume{Phase: phase}}); page.More && page.Next.Phase == phase; {
-		if page, err = scanPartition(ctx, peer, s.m, &protocol.ScanRequest{Partition: s.partition, ScanResume: page.Next}); err != nil {
+		if page, err = s.scanPeer(ctx, peerIndex, &protocol.ScanRequest{ScanResume: page.Next}); err != nil {
 			return err
 		}
 		if err := s.examineKeys(ctx, page.Entries, visit); err != nil {
@@ -354,7 +327,8 @@ func checkReadable(ctx context.Context, store object.Store, key string) (bool, e
 			}
 		}
 		result, err := store.Get(object.GetRequest{Key: key})
-		if err == nil {
+		isOpened := err == nil
+		if isOpened {
 			if result.Body != nil {
 				err = result.Body.WriteRange(io.Discard, 0, result.Size)
 			}
@@ -362,7 +336,8 @@ func checkReadable(ctx context.Context, store object.Store, key string) (bool, e
 		}
 		refusal, isRefusal := errors.AsType[protocol.Refusal](err)
 		isFinal := isRefusal && refusal != protocol.ErrDeadline && !errors.Is(err, fetch.ErrSourceUnavailable)
-		if verifier, isVerifier := store.(RefusalVerifier); isFinal && isVerifier {
+		// A download has fetch.ErrSourceUnavailable for that.
+		if verifier, isVerifier := store.(RefusalVerifier); isFinal && !isOpened && isVerifier {
 			isFinal = verifier.VerifyRefusal(key)
 		}
 		switch {
@@ -381,7 +356,7 @@ func checkReadable(ctx context.Context, store object.Store, key string) (bool, e
 
 func (s *partitionScanner) queryKeys(ctx context.Context, peerIndex int, keys []string) (reports []health.KeyReport, _ error) {
 	for len(reports) < len(keys) {
-		reply, err := scanPartition(ctx, s.peers[peerIndex], s.m, &protocol.ScanRequest{Partition: s.partition, Keys: keys[len(reports):]})
+		reply, err := s.scanPeer(ctx, peerIndex, &protocol.ScanRequest{Keys: keys[len(reports):]})
 		if err != nil {
 			return nil, err
 		}
@@ -396,6 +371,13 @@ func (s *partitionScanner) queryKeys(ctx context.Context, peerIndex int, keys []
 		}
 	}
 	return reports, nil
+}
+
+// scanPeer sends request for s.partition. The writes of a failing server may block, so it is only inspected.
+func (s *partitionScanner) scanPeer(ctx context.Context, peerIndex int, request *protocol.ScanRequest) (*protocol.ScanReply, error) {
+	request.Partition = s.partition
+	request.IsInspection = peerIndex < len(s.isFailing) && s.isFailing[peerIndex] && s.m.ClusterVersion >= format.Version4
+	return scanPartition(ctx, s.peers[peerIndex], s.m, request)
 }
 
 // scanPartition sends request with its assignment in m, and fails unless the reply has protocol.StatusOK.

@@ -10,17 +10,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/health"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // startFakeServers returns a map of one partition, whose holders answer all requests with buildReply.
 func startFakeServers(t *testing.T, buildReply func(m *placement.Map, serverIndex int, requestCount int64) []byte) *placement.Map {
+	var requestCounts [protocol.SlotCount]atomic.Int64
+	return startFakeHandlers(t, func(m *placement.Map, serverIndex int, _ []byte) []byte {
+		return buildReply(m, serverIndex, requestCounts[serverIndex].Add(1))
+	})
+}
+
+// startFakeHandlers is startFakeServers for replies that depend on the payload of the request.
+func startFakeHandlers(t *testing.T, buildReply func(m *placement.Map, serverIndex int, payload []byte) []byte) *placement.Map {
 	nodes, listeners := make([]placement.Node, protocol.SlotCount), make([]net.Listener, protocol.SlotCount)
 	for index := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -31,9 +39,8 @@ func startFakeServers(t *testing.T, buildReply func(m *placement.Map, serverInde
 	m, err := placement.BuildMap(nodes, 1)
 	require.NoError(t, err)
 	for index, listener := range listeners {
-		var requestCount atomic.Int64
 		server := rpc.NewServer(rpc.ServerConfig{ClusterID: m.ClusterID, NodeID: uint32(index + 1), Credentials: testCredentials},
-			rpc.HandlerFunc(func(call rpc.Call, _ []byte) { call.Reply(rpc.Bytes(buildReply(m, index, requestCount.Add(1)))) }))
+			rpc.HandlerFunc(func(call rpc.Call, payload []byte) { call.Reply(rpc.Bytes(buildReply(m, index, payload))) }))
 		go server.Serve(listener)
 		t.Cleanup(func() { server.Close() })
 	}
@@ -138,7 +145,7 @@ func TestKeyWhoseReadsTimeOutMayRecover(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStoppedRemovedServerCountsAsLost(t *testing.T) {
+func TestStoppedRemovedServerCountsAsLostOnlyAfterAnAcceptedLoss(t *testing.T) {
 	id := protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(1), ID: protocol.VersionID{1}}}
 	// Only the first 10 servers have a fragment.
 	m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
@@ -150,13 +157,10 @@ func TestKnownIssueStoppedRemovedServerCountsAsLost(t *testing.T) {
 	})
 	prober := newOperatorProber(testCredentials)
 	defer prober.close()
-	cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
-	for index := range cluster.Nodes {
-		cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
-	}
-	listLostKeys := func() (keys []string) {
+	cluster := buildReportingCluster(m)
+	listLostKeys := func(silent ...protocol.NodeID) (keys []string) {
 		require.NoError(t, prober.scanUnreadable(t.Context(), cluster, 0, nil, func(key UnreadableKey) bool {
-			if assessRecovery(cluster, key).RecoveryStep == "" {
+			if assessRecovery(cluster, key, silent).RecoveryStep == "" {
 				keys = append(keys, key.Key)
 			}
 			return true
@@ -166,50 +170,94 @@ func TestKnownIssueStoppedRemovedServerCountsAsLost(t *testing.T) {
 	cluster.Nodes[0].State = placement.StateRemoved
 	require.Empty(t, listLostKeys())
 	cluster.Nodes[0].Status = nil
-	lostKeys := listLostKeys()
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, lostKeys) })
+	require.Empty(t, listLostKeys(1))
+	cluster.Nodes[0].IsAbandoned = true
+	require.Equal(t, []string{"tiles/key"}, listLostKeys(1))
 }
 
-func TestKnownIssueHungRemovedServerFailsTheScan(t *testing.T) {
-	t.Parallel()
-	m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
-		if serverIndex == 0 {
-			<-t.Context().Done()
-		}
-		return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0]})
-	})
-	prober := newOperatorProber(testCredentials)
-	defer prober.close()
+// buildReportingCluster returns the model of m in which every server is up.
+func buildReportingCluster(m *placement.Map) *health.Cluster {
 	cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
 	for index := range cluster.Nodes {
 		cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
 	}
+	return cluster
+}
+
+func TestHungRemovedServerIsOnlyInspected(t *testing.T) {
+	m := startFakeHandlers(t, func(m *placement.Map, serverIndex int, payload []byte) []byte {
+		request, err := wire.DecodeScanRequest(payload)
+		assert.NoError(t, err)
+		assert.Equal(t, serverIndex == 0, request.IsInspection, "server_index=%d", serverIndex)
+		return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0]})
+	})
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	cluster := buildReportingCluster(m)
 	cluster.Nodes[0].State, cluster.Nodes[0].Condition = placement.StateRemoved, health.ConditionFailing
-	err := prober.scanUnreadable(t.Context(), cluster, 0, nil, func(UnreadableKey) bool { return true })
-	require.ErrorContains(t, err, m.Nodes[0].Address)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	require.NoError(t, prober.scanUnreadable(t.Context(), cluster, 0, nil, func(UnreadableKey) bool { return true }))
+}
+
+func TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped(t *testing.T) {
+	var hasWithdrawn [protocol.SlotCount]atomic.Bool
+	m := startFakeHandlers(t, func(m *placement.Map, serverIndex int, payload []byte) []byte {
+		_, epoch, err := wire.DecodeWithdrawVotes(payload)
+		hasWithdrawn[serverIndex].Store(err == nil && epoch == m.Partitions[0].Epoch)
+		return wire.AppendAcceptLossReply(nil, err)
+	})
+	next := m.Clone()
+	next.Partitions[0].Epoch++
+	for slot, id := range m.Partitions[0].Nodes {
+		if id <= 2 {
+			next.Partitions[0].Nodes[slot] = protocol.SlotCount + id
+		}
+	}
+	// Server a runs, and server b is stopped: another server answers at its address.
+	m.Nodes[1].Address = m.Nodes[2].Address
+	cluster := buildReportingCluster(m)
+	cluster.Nodes[1].Status = nil
+	prober := newOperatorProber(testCredentials)
+	defer prober.close()
+	require.ErrorContains(t, prober.withdrawVotes(t.Context(), cluster, next), "b has not withdrawn its votes")
+	cluster.Nodes[1].IsAbandoned = true
+	require.NoError(t, prober.withdrawVotes(t.Context(), cluster, next))
+	for index := range hasWithdrawn {
+		require.Equal(t, index == 0, hasWithdrawn[index].Load(), "server_index=%d", index)
+	}
 }
 
 func TestKeyIsLostOnlyIfNoServerCanRecoverIt(t *testing.T) {
 	m := startFakeServers(t, nil)
+	lacksFragment := health.KeyCondition{HasQuorum: true, FragmentCount: 9}
 	for name, test := range map[string]struct {
-		downState    placement.NodeState
-		condition    health.KeyCondition
-		expectedStep string
+		downState      placement.NodeState
+		isAbandoned    bool
+		clusterVersion format.Version
+		condition      health.KeyCondition
+		expectedStep   string
 	}{
-		"active server":            {placement.StateActive, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "waits for a "},
-		"dead server":              {placement.StateDead, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "waits for a "},
-		"no quorum":                {placement.StateRemoved, health.KeyCondition{FragmentCount: 9}, "caught up"},
-		"undecided intact version": {placement.StateRemoved, health.KeyCondition{HasQuorum: true, FragmentCount: 10}, "caught up"},
-		"lost":                     {placement.StateRemoved, health.KeyCondition{HasQuorum: true, FragmentCount: 9}, "^$"},
+		"active server":            {placement.StateActive, false, format.Version4, lacksFragment, "waits for a "},
+		"dead server":              {placement.StateDead, false, format.Version4, lacksFragment, "waits for a "},
+		"removed server":           {placement.StateRemoved, false, format.Version4, lacksFragment, "removed servers a, which do not respond"},
+		"no quorum":                {placement.StateRemoved, true, format.Version4, health.KeyCondition{FragmentCount: 9}, "caught up"},
+		"undecided intact version": {placement.StateRemoved, true, format.Version4, health.KeyCondition{HasQuorum: true, FragmentCount: 10}, "caught up"},
+		"lost":                     {placement.StateRemoved, true, format.Version4, lacksFragment, "^$"},
+		"lost at version 3":        {placement.StateRemoved, false, format.Version3, lacksFragment, "^$"},
 	} {
-		cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots &^ 1}}}
-		cluster.Nodes[0].State = test.downState
-		for index := 1; index < len(cluster.Nodes); index++ {
-			cluster.Nodes[index].Status, cluster.Nodes[index].Condition = new(admin.StorageStatus), health.ConditionUp
-		}
-		key := assessRecovery(cluster, UnreadableKey{KeyCondition: test.condition})
+		m.ClusterVersion = test.clusterVersion
+		cluster := buildReportingCluster(m)
+		node := &cluster.Nodes[0]
+		node.State, node.IsAbandoned, node.Status, node.Condition = test.downState, test.isAbandoned, nil, health.ConditionDown
+		key := assessRecovery(cluster, UnreadableKey{KeyCondition: test.condition}, nil)
 		require.Regexp(t, test.expectedStep, key.RecoveryStep, name)
-		require.Equal(t, test.downState == placement.StateRemoved, slices.Contains(key.AbandonedServers, "a"), name)
+		require.Equal(t, test.isAbandoned || test.clusterVersion == format.Version3, slices.Contains(key.AbandonedServers, "a"), name)
 	}
+}
+
+// The store of the scan sends nothing to a server that was silent at the start, so it cannot find a whole copy there.
+func TestKeyIsNotLostIfARemovedServerStartsDuringTheScan(t *testing.T) {
+	cluster := buildReportingCluster(startFakeServers(t, nil))
+	cluster.Nodes[0].State = placement.StateRemoved
+	key := assessRecovery(cluster, UnreadableKey{KeyCondition: health.KeyCondition{HasQuorum: true, FragmentCount: 9}}, []protocol.NodeID{1})
+	require.Contains(t, key.RecoveryStep, "removed servers a,")
 }

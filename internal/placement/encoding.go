@@ -23,6 +23,9 @@ import (
 // maintenanceFlag, in the state of a node of format 2, says that the Unix time of Node.MaintenanceEnd follows the node.
 const maintenanceFlag NodeState = 1 << 6
 
+// abandonedFlag, in the state of a node of format 4, is Node.IsAbandoned.
+const abandonedFlag NodeState = 1 << 5
+
 // ErrBaseMismatch means that a delta was computed from another version than the given base.
 var ErrBaseMismatch = errors.New("map delta does not apply to this base version")
 
@@ -61,6 +64,9 @@ func appendChanges[T comparable](data []byte, base, current []T, appendItem func
 
 func (m *Map) appendNode(data []byte, node Node) []byte {
 	data = appendStrings(data, node.Name, node.Address, node.AdminAddress, node.Zone, node.Rack, node.Host)
+	if node.IsAbandoned && m.ClusterVersion >= format.Version4 {
+		node.State |= abandonedFlag
+	}
 	if node.IsInMaintenance() && m.ClusterVersion >= format.Version2 {
 		return appendNumbers(data, uint64(node.Weight), uint64(node.State|maintenanceFlag), uint64(node.Group), uint64(node.MaintenanceEnd.Unix()))
 	}
@@ -186,6 +192,10 @@ func (d *decoder) readNode(index uint64) Node {
 		Weight: uint32(d.readNumber(math.MaxUint32)),
 		State:  NodeState(d.readNumber(math.MaxUint8)),
 		Group:  uint32(d.readNumber(math.MaxUint32)),
+	}
+	if node.State&abandonedFlag != 0 && d.version >= format.Version4 {
+		node.State &^= abandonedFlag
+		node.IsAbandoned = true
 	}
 	if node.State&maintenanceFlag != 0 && d.version >= format.Version2 {
 		node.State &^= maintenanceFlag

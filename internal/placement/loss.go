@@ -10,7 +10,7 @@ import (
 // AbandonRemovedHolders gives each slot of partitions whose holder is removed and down to another node,
 // also where Advance refuses that. The new holders do not join, which needs protocol.CommitQuorum slots:
 // they start like servers with wiped disks. That is safe only if the old holders never store a write again,
-// and those that run have received the new epoch: see protocol.Assignment.MustForward.
+// and those that run have withdrawn their votes: see protocol.PartitionMemory.WithdrawVotes.
 func (m *Map) AbandonRemovedHolders(partitions []protocol.PartitionID, down, full map[protocol.NodeID]bool) error {
 	m.Moves = slices.DeleteFunc(m.Moves, func(move Move) bool { return slices.Contains(partitions, move.Partition) })
 	p := newPlanner(m, down, full)

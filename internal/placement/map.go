@@ -66,6 +66,9 @@ type Node struct {
 	Group uint32 `json:"group"`
 	// MaintenanceEnd is zero unless the node is in maintenance. It is in UTC, in whole seconds.
 	MaintenanceEnd time.Time `json:"maintenance_end,omitzero"`
+	// IsAbandoned says that an operator has confirmed that this removed server is stopped for good, and its disk lost.
+	// It is never cleared, and needs format 4.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 }
 
 // Move is a planned change of one slot. The slot keeps its holder until Destination has copied it.
@@ -198,8 +201,8 @@ func (m *Map) Validate() error {
 		return fmt.Errorf("map version %d has no partitions", m.Version)
 	}
 	for index, node := range m.Nodes {
-		if int(node.ID) != index+1 || node.Weight == 0 || node.State > StateRemoved {
-			return fmt.Errorf("node at index %d is invalid: id=%d weight=%d state=%d", index, node.ID, node.Weight, uint8(node.State))
+		if int(node.ID) != index+1 || node.Weight == 0 || node.State > StateRemoved || node.IsAbandoned && node.State != StateRemoved {
+			return fmt.Errorf("node at index %d is invalid: id=%d weight=%d state=%d abandoned=%t", index, node.ID, node.Weight, uint8(node.State), node.IsAbandoned)
 		}
 	}
 	for partition := range m.Partitions {

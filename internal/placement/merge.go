@@ -44,8 +44,8 @@ func (m *Map) hasHigherEpoch(other *Map) bool {
 	return false
 }
 
-// MergeProgress adds to m the irreversible changes that only other has: its cluster version, added and removed
-// nodes, epochs, and finished joins. It takes only the first if the maps have different servers under one ID.
+// MergeProgress adds to m the irreversible changes that only other has: its cluster version, added, removed and
+// abandoned nodes, epochs, and finished joins. It takes only the first if the maps have different servers under one ID.
 func (m *Map) MergeProgress(other *Map) {
 	m.ClusterVersion = max(m.ClusterVersion, other.ClusterVersion)
 	commonCount := min(len(m.Nodes), len(other.Nodes))
@@ -58,6 +58,7 @@ func (m *Map) MergeProgress(other *Map) {
 			m.Nodes[index] = node
 		} else if node.State == StateRemoved && !node.isPlaceholder() {
 			m.Nodes[index].State = StateRemoved
+			m.Nodes[index].IsAbandoned = m.Nodes[index].IsAbandoned || node.IsAbandoned
 		}
 	}
 	m.Moves = slices.DeleteFunc(m.Moves, func(move Move) bool {

@@ -34,6 +34,9 @@ type ScanRequest struct {
 	Floors Floors
 	// OmitsComplete limits ScanChanges to the keys with a Consensus.
 	OmitsComplete bool
+	// IsInspection is set by an operator's command for a server whose disk fails or blocks. The server then neither stores
+	// the assignment nor waits for its pending writes. It excludes Changes and Registrant, and needs format 4.
+	IsInspection bool
 	// Registrant is set by catch-up, with the clock of the receiver's reply to a probe in ProbedAt. It needs format 4.
 	Registrant ServerBoot
 	ProbedAt   Instant

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"slices"
 
 	"ecstore/internal/base/mutation"
@@ -9,6 +10,8 @@ import (
 
 // maxScanBytes bounds one scan request or reply. A single entry may exceed it.
 const maxScanBytes = 256 << 10
+
+var errUnknownPartition = errors.New("the server has no view of the partition")
 
 // AnswerScan executes request. The epoch is adopted, and every change admitted earlier is visible,
 // before any key is read: a write that the reply misses either belongs to the new epoch or reached
@@ -23,6 +26,9 @@ func AnswerScan(host LocalHost, request *protocol.ScanRequest) *protocol.ScanRep
 }
 
 func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
+	if request.IsInspection {
+		return answerInspection(host, request, reply)
+	}
 	err := AdoptAssignment(host, &request.Assignment)
 	if err == nil {
 		err = mergeFloors(host, request.Floors)
@@ -42,6 +48,23 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 			return err
 		}
 	}
+	return reportEntries(host, request, reply)
+}
+
+// answerInspection reports what the disk holds, without writing to it or waiting for a write. A pending change
+// is not acknowledged, so its absence hides no loss. The markers of an older epoch count for nothing.
+func answerInspection(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
+	if host.GetPartition() == nil {
+		return answerAsSource(host, request, reply, errUnknownPartition)
+	}
+	err := reportEntries(host, request, reply)
+	if reply.Assignment.Epoch < request.Assignment.Epoch {
+		reply.ReplicaState = protocol.ReplicaJoining
+	}
+	return err
+}
+
+func reportEntries(host LocalHost, request *protocol.ScanRequest, reply *protocol.ScanReply) error {
 	before := host.GetPartition()
 	reply.Position, reply.Rebuilding = host.GetPosition(), host.IsRebuilding()
 	cursor := host.ResolvePosition(request.Cursor)

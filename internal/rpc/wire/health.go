@@ -32,13 +32,12 @@ const (
 
 // AppendAcceptLoss appends the order to count as a server that kept its disk, in one epoch of partition.
 func AppendAcceptLoss(buffer []byte, partition protocol.PartitionID, epoch protocol.Epoch) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(append(buffer, byte(MessageAcceptLoss)), uint64(partition)), uint64(epoch))
+	return appendPartitionEpoch(buffer, MessageAcceptLoss, partition, epoch)
 }
 
 // DecodeAcceptLoss reverses AppendAcceptLoss.
 func DecodeAcceptLoss(payload []byte) (protocol.PartitionID, protocol.Epoch, error) {
-	r := NewMessageReader(payload, MessageAcceptLoss)
-	return protocol.PartitionID(r.ReadUvarint32()), protocol.Epoch(r.ReadUvarint32()), r.Finish()
+	return decodePartitionEpoch(payload, MessageAcceptLoss)
 }
 
 // AppendAcceptLossReply appends the text of failure, which may be nil.

@@ -14,12 +14,13 @@ const (
 	MessageRecoveryScanReply
 )
 
-// The optional fields of a scan request. The second has no value, and the third has one for each key.
+// The optional fields of a scan request. The second and the last have no value, and the third has one for each key.
 const (
 	scanRequestFloors fieldTag = iota + 1
 	scanRequestOmitsComplete
 	scanRequestKnown
 	scanRequestRegistrant
+	scanRequestIsInspection
 )
 
 // AppendScanRequest appends request.
@@ -41,7 +42,8 @@ func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 	for i := range request.Known {
 		buffer = AppendStateID(buffer, &request.Known[i])
 	}
-	return appendRegistrantField(buffer, scanRequestRegistrant, request.Registrant, request.ProbedAt)
+	buffer = appendRegistrantField(buffer, scanRequestRegistrant, request.Registrant, request.ProbedAt)
+	return appendFlagField(buffer, scanRequestIsInspection, request.IsInspection)
 }
 
 // DecodeScanRequest reverses AppendScanRequest. The result shares no memory with payload, and its
@@ -78,6 +80,10 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 	}
 	if r.takeField(scanRequestRegistrant) {
 		request.Registrant, request.ProbedAt = r.readServerBoot(), r.ReadInstant()
+	}
+	request.IsInspection = r.takeField(scanRequestIsInspection)
+	if request.IsInspection && (len(request.Changes) > 0 || request.Registrant.Node != 0) {
+		r.Fail("inspection has change_count=%d and registrant=%d", len(request.Changes), request.Registrant.Node)
 	}
 	return request, r.Finish()
 }

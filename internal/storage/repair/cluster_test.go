@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ func TestMain(m *testing.M) {
 
 // fakeControl is a control plane whose controller acts on every change at once.
 type fakeControl struct {
+	isUnreachable atomic.Bool
+
 	mutex      sync.Mutex
 	clusterMap *placement.Map
 	settings   control.Settings
@@ -87,6 +90,8 @@ func (c *fakeControl) Subscribe() (<-chan struct{}, func()) {
 }
 
 func (c *fakeControl) RequestRefresh() {}
+
+func (c *fakeControl) IsMapCurrent(context.Context) bool { return !c.isUnreachable.Load() }
 
 func (c *fakeControl) ClaimFirstStart(_ context.Context, node protocol.NodeID) (bool, error) {
 	c.mutex.Lock()

@@ -24,8 +24,8 @@ const minPacedReplyBytes = 2048
 // handleScan answers a peer's protocol.ScanRequest, off the connection's reader goroutine if it can block.
 func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	request, err := wire.DecodeScanRequest(payload)
-	if err == nil && int(request.Partition) >= len(s.workers) {
-		err = fmt.Errorf("partition=%d exceeds partition_count=%d", request.Partition, len(s.workers))
+	if err == nil {
+		err = s.checkPartition(request.Partition)
 	}
 	sendReply := func(reply *protocol.ScanReply) {
 		encoded := wire.AppendScanReply(buffer.Get((len(reply.Entries) + 1) * typicalEntryBytes)[:0], reply)
@@ -55,6 +55,11 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 	}
 	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view && view.Floors.Merge(request.Floors) == view.Floors {
 		answerScan(s.ctx)
+		return
+	}
+	// On a disk whose writes block, the scans of peers occupy all tasks of the scheduler's class.
+	if request.IsInspection {
+		s.startTask(func() { answerScan(s.ctx) })
 		return
 	}
 	// The timeout of a scan begins only after its sender's own part, so one that is late may still count.

@@ -46,6 +46,7 @@ type Control interface {
 	GetSettings() control.Settings
 	Subscribe() (changes <-chan struct{}, unsubscribe func())
 	RequestRefresh()
+	IsMapCurrent(ctx context.Context) bool
 	ClaimFirstStart(ctx context.Context, node protocol.NodeID) (bool, error)
 	ReportJoined(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
 	ReportCopied(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
@@ -101,8 +102,8 @@ type Service struct {
 }
 
 // Start publishes the server's partitions and starts the background work. It must be called before
-// the server gets a message, and blocks only at the first start of a directory, which needs the
-// control plane.
+// the server gets a message, and waits for the control plane only at the first start of a
+// directory, and briefly for a removed server.
 func Start(ctx context.Context, config Config) (*Service, error) {
 	s := &Service{
 		Config:       config,
@@ -119,6 +120,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.peerAssignments = make([]atomic.Pointer[protocol.Assignment], len(s.workers))
 	s.scheduler.SetRate(config.Control.GetSettings().RepairBytesPerSecond)
 	s.moves.Store(new(findMoves(config.Control.GetMap(), config.Node)))
+	s.withdrawUncertainVotes(ctx)
 	if err := s.loadPartitions(ctx); err != nil {
 		return nil, err
 	}
@@ -129,6 +131,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.Server.RegisterHandler(wire.MessageRecoveryScan, rpc.HandlerFunc(s.handleScan))
 	s.Server.RegisterHandler(wire.MessageSpanRequest, rpc.HandlerFunc(s.handleSpans))
 	s.Server.RegisterHandler(wire.MessageAcceptLoss, rpc.HandlerFunc(s.handleAcceptLoss))
+	s.Server.RegisterHandler(wire.MessageWithdrawVotes, rpc.HandlerFunc(s.handleWithdrawVotes))
 	s.Server.RegisterHandler(wire.MessageUsage, rpc.HandlerFunc(s.handleUsage))
 	reporter := newHealthReporter(s)
 	s.Server.RegisterHandler(wire.MessageHealth, reporter)
