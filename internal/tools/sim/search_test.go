@@ -19,6 +19,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
 )
 
 var (
@@ -175,7 +177,13 @@ func (c *cluster) fork(seed uint64, trace io.Writer) *cluster {
 	}
 	for _, s := range f.servers {
 		s.cluster, s.records, s.peerClocks = f, slices.Clone(s.records), slices.Clone(s.peerClocks)
-		s.memory = memory{sequence: s.sequence, retired: s.retired, knownMapVersion: s.knownMapVersion, isTickPending: true}
+		partitionMemory := new(protocol.PartitionMemory)
+		if s.isUp {
+			for _, registration := range s.partitionMemory.GetRegistrations(s.getUptime()) {
+				partitionMemory.RegisterBoot(registration, &c.assignment)
+			}
+		}
+		s.memory = memory{sequence: s.sequence, retired: s.retired, knownMapVersion: s.knownMapVersion, isTickPending: true, partitionMemory: partitionMemory}
 		for index := range s.retired {
 			s.retired[index] = slices.Clone(s.retired[index])
 		}

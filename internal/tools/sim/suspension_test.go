@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,5 +170,33 @@ func TestReadOutlastsACatchUpWhoseSourceRestarts(t *testing.T) {
 		s.restart(only(9))
 		lateRead.release()
 		s.requireNoReturnFromNineMarkers(head)
+	})
+}
+
+// Each order draws the change, the slots that acknowledge it before the suspension or after it, and the servers that lose their disks or
+// restart meanwhile. The votes check fails if the change succeeds with fewer than 10 copies.
+func TestRandomRestartsDuringASuspension(t *testing.T) {
+	runScript(t, func(s *script) {
+		unreachable := s.drawSlots(protocol.MaxUnavailableSlots)
+		early := s.drawSlots(1+s.random.IntN(commitQuorum-1)) &^ unreachable
+		s.hold(s.via(0, commitsTo(unreachable)), s.via(0, confirmsTo(allSlots)))
+		late := s.hold(s.via(0, commitsTo(allSlots&^early&^unreachable)))
+		change := s.begin(0, drawOne(s.random, requestPut, requestDelete, requestUpdateTags, requestUpdateHeaders))
+		const suspension = time.Minute
+		s.suspend(&s.proxies[0].process, suspension, func() {
+			for range 1 + s.random.IntN(2) {
+				if early != 0 {
+					s.loseDiskAndCatchUp(only(drawOne(s.random, slices.Collect(early.All())...)))
+				}
+				s.restart(s.drawSlots(drawOne(s.random, 0, 1, 4, protocol.SlotCount)))
+				s.wait(s.drawDuration(0, 2*timing.Deadline))
+			}
+		})
+		late.extendDeadlines(drawOne(s.random, 0, suspension))
+		late.deliver()
+		s.waitUntil("the change ends", func() bool { return change.outcome != outcomePending })
+		s.waitForVoters(allSlots)
+		s.requireOutcome(change, outcomeSuccess)
+		s.begin(1, requestGet)
 	})
 }
