@@ -4,7 +4,7 @@
 
 With 600 storage processes and 32 proxies, a connection carried 90 requests/s. Nearly every message cost a packet and a wake-up,
 and GET p99 was 200 ms at the peak. Empty processes with the same messages were no faster, so the topology had to change.
-[Scale](../docs/scale.md#separate-machines) has the machines. At commit `cb1367c`, three runs on 1 million keys had a GET p99 of 46, 46 and 35 ms, and 21, 21 and 19 ms by group.
+[Scale](runs-at-scale.md#separate-machines) has the machines. At commit `cb1367c`, three runs on 1 million keys had a GET p99 of 46, 46 and 35 ms, and 21, 21 and 19 ms by group.
 
 ## Sharing a connection
 
@@ -86,7 +86,7 @@ GET p99 was 33 ms by group and 60 without on 600 servers, and 42 by group on 1,0
 
 ## The second run on 92 machines
 
-[Scale](../docs/scale.md#separate-machines) has the figures, of commit cf33af5.
+[Scale](runs-at-scale.md#separate-machines) has the figures, of commit cf33af5.
 
 - **GET p99 by group fell from 2.0 times that of empty processes to 1.2 to 1.8,** and the servers' CPU time from 567 µs to 386. This run waited for repair after the preload, and had
   [spare votes](jitter.md) and a new engine, so the shares of the three are unknown.

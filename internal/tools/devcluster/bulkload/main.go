@@ -1,5 +1,5 @@
 // Command bulkload fills the storage servers of a new cluster with millions of small objects, and
-// verifies a sample through the S3 API. docs/scale.md has the procedure.
+// verifies a sample through the S3 API. docs/development/benchmarking.md has the procedure.
 //
 //	go run ./internal/tools/devcluster/bulkload load --objects N --control ADDRESS --secret-file FILE --name NAME --dir DIRECTORY
 //	go run ./internal/tools/devcluster/bulkload verify --objects N --endpoint URL

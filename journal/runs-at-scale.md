@@ -1,7 +1,7 @@
-# Scale
+# Runs at scale, before the reservation round
 
 `ecstore bench` checked every answer of these runs, except listing pages. None was wrong, and no key was lost. The journal has
-[the details](../journal/storage-host.md#the-second-run-on-92-machines), and [earlier builds](../journal/scale.md).
+[the details](storage-host.md#the-second-run-on-92-machines), and [earlier builds](scale.md).
 
 | Target, at 112,000 operations/s | Result |
 |---|---|
@@ -11,8 +11,8 @@
 | Throughput per machine, 92 machines against 12: 85% | Met with routing by group, at 122%. **Missed** without, at 77%. |
 | 3 servers of a hot tile lag, or 16 clients list: GET p99 at most doubles | Met |
 | 50 of 600 restart: no refusal, and 1.5 times the GET p99 | Met |
-| An empty server rebuilds 10,000 small fragments a second | Met [without clients](operator/sizing.md#rebuilding-and-moving-data). At the peak, a machine with five empty disks rebuilds 10,300 to 13,400 in all. |
-| Full redundancy an hour after the loss of a disk, at 10 Gbit/s | Extrapolated: met with one disk per machine. **Missed** with ten, which [take 1.8 hours or need 25 Gbit/s](operator/sizing.md#rebuilding-and-moving-data). |
+| An empty server rebuilds 10,000 small fragments a second | Met [without clients](../docs/operator/sizing.md#rebuilding-and-moving-data). At the peak, a machine with five empty disks rebuilds 10,300 to 13,400 in all. |
+| Full redundancy an hour after the loss of a disk, at 10 Gbit/s | Extrapolated: met with one disk per machine. **Missed** with ten, which [take 1.8 hours or need 25 Gbit/s](../docs/operator/sizing.md#rebuilding-and-moving-data). |
 | A page of 1,000 prefixes in 0.4 CPU-s | Met with all servers in one process, at 0.2. **Missed** on [separate machines](#listing), at 0.9. |
 
 ## Separate machines
@@ -25,7 +25,7 @@
 | Proxies | 32 machines, each with a proxy and its generator |
 | Data | 4.3 million tiles on 600 servers and 7.3 million on 1,020, which is 100,000 fragments per server. It fits in the page cache. |
 
-The commands are those of [`scripts/run-on-host`](development/benchmarking.md#several-machines), with `HOSTS_PER_RACK=5` and `bench --workload atlas --rate 3500 --keys N`.
+The commands are those of [`scripts/run-on-host`](../docs/development/benchmarking.md#several-machines), with `HOSTS_PER_RACK=5` and `bench --workload atlas --rate 3500 --keys N`.
 Percentiles are over all generators.
 
 ### 112,000 operations/s
@@ -61,7 +61,7 @@ HAProxy ran on each proxy machine, and shared its cores. 600 servers, one run of
 |---|---|---|---|
 | By group, through HAProxy to the proxy on the same machine | 5.3 | 60 | 102 |
 | By group, to a proxy on another machine without HAProxy | 11 | 69 | |
-| HAProxy [routes by key](operator/deployment.md#routing-by-placement-group); 0.3% of the writes were refused | 15 | 210 | 110 |
+| HAProxy [routes by key](../docs/operator/deployment.md#routing-by-placement-group); 0.3% of the writes were refused | 15 | 210 | 110 |
 | The same with `nbthread 1`, `balance leastconn` and `http-reuse always` | 14 | 109 | 78 |
 | HAProxy ignores the key | 26 | 174 | 128 |
 
@@ -109,7 +109,7 @@ fragments, against a minimum of 270,228, and left every server with 86 to 88 slo
 
 ## 47 million fragments per server
 
-[Sizing](operator/sizing.md#a-server-with-47-million-keys) has the memory, the disk operations and the restart of one such store.
+[Sizing](../docs/operator/sizing.md#a-server-with-47-million-keys) has the memory, the disk operations and the restart of one such store.
 
 ### Catch-up
 

@@ -1,7 +1,7 @@
-# Latency of each S3 call
+# Runs of each S3 call, before the reservation round
 
 With one request at a time, ecstore's median is below MinIO's in all rows but five: both aborts of an upload, ListBuckets, DeleteBucket and
-PutBucketAcl. An abort first agrees with concurrent completions, and a change of a bucket also writes the [catalog's log](operator/operations.md#control-plane).
+PutBucketAcl. An abort first agrees with concurrent completions, and a change of a bucket also writes the [catalog's log](../docs/operator/operations.md#control-plane).
 
 ## Method
 
