@@ -14,8 +14,14 @@ Demoting the view in memory was rejected: the health report, and with it the com
 
 **Cost.** One lookup in the map per reply, not measured. No format changes. A proxy that reaches only the removed servers answers 503.
 
-**Still open.** The command does not wait for the removed servers before it publishes the epoch. A read is stale if its proxy and all 5 of its voters have received the epoch neither with the map nor from a peer.
-A disk that blocks also blocks the server's map cache, so that server depends on its peers. Closing this needs a new message that withdraws the votes before the publication, and was not attempted.
+**Second fix.** Forwarding left a gap: the command did not wait for the removed servers, so a read was stale if its proxy and all 5 of its voters had received the epoch neither with the map nor from a peer.
+From cluster version 4, the command sends `WithdrawVotes` to every server that the new epoch leaves without a slot, and waits for all replies before the vote. A server that does not reply must be abandoned in the map.
+The flag is in memory, beside the view, and turns the replica state of each reply into "joining". It costs one atomic load per reply, which was not measured.
 
-**Tests.** `TestFailingServersForwardTheEpochOfTheMap`, `TestFailingServersForwardTheEpochOfAPeer`, `TestReadWithTheOldMapIsCurrentAfterAnAcceptedLoss`, and for the rest
-`TestKnownIssueRemovedServersWithTheOldMapVoteAfterAnAcceptedLoss`. The tester's script found stale reads in 3 of 3 runs before the fix, and in 0 of 8 after it.
+A restart loses the flag. The server is then stale, but six such servers and four that missed the write would be 10 witnesses. A removed server therefore asks the control plane at each boot whether its map is current, and withdraws if it gets no answer within 1 s.
+One window remains: five or more removed servers would have to restart between their withdrawal and the publication, and then lose both the control plane and their peers.
+
+Forwarding stays. A cluster at version 3 has nothing else, and it spares a proxy with the old map the requests to the replaced servers.
+
+**Tests.** `TestFailingServersForwardTheEpochOfTheMap`, `TestFailingServersForwardTheEpochOfAPeer`, `TestReadWithTheOldMapIsCurrentAfterAnAcceptedLoss`, `TestRemovedServersWithTheOldMapDoNotVoteAfterAnAcceptedLoss`,
+`TestFailingServerWithdrawsItsVotes`, `TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped` and `TestRemovedServerThatStartsWithoutTheControlPlaneDoesNotVote`. The tester's script found stale reads in 3 of 3 runs before the first fix, and in 0 of 8 after it.

@@ -6,6 +6,7 @@
 
 **Cause**, by reading. The server's reply to a scan waits for its disk, and `scanKeys` tolerates only a failing server that replies with an error.
 
-**Open.** No fix was attempted. Stopping the server makes its objects count as lost, so copy its directory to a working disk, as for any failing server.
+**Fix.** From cluster version 4, the commands send a failing server an inspection: a scan that stores no epoch and waits for no pending write. It also bypasses the scheduler, whose 16 tasks the blocked scans of peers occupy.
+Treating a timeout as "lists nothing" was rejected, because the fragments of that server would then count as lost. The fix costs one flag on the wire. It was not tried on a frozen file system.
 
-**Test.** `TestKnownIssueHungRemovedServerFailsTheScan`.
+**Tests.** `TestServerWhoseWritesBlockAnswersAnInspection`, `TestHungRemovedServerIsOnlyInspected`.

@@ -16,7 +16,7 @@ Two scripts extend the deadlines of such commits:
 | Late commits arrive after | Result |
 |---|---|
 | The collection of their fragments | Fixed for suspensions of up to a deadline, because a drop now [needs a second query](write-back-races-with-collection.md) that much later |
-| The catch-up of a server that had acknowledged the change, and then lost its disk | Open. The change succeeds with 9 markers, so 5 voters can report the previous version. |
+| The catch-up of a server that had acknowledged the change, and then lost its disk | The change succeeded with 9 markers, so 5 voters could report the previous version. Fixed from cluster version 4 by [registering boots](../boot-registration.md) |
 
 No rule on the samples removes the second: they are identical to those of a run without a suspension, in which that server's clock is faster or its earlier reply was slower.
 A longer wait before catch-up only raises the length of the suspension that is needed, and delays the votes after every restart.
@@ -24,8 +24,5 @@ A longer wait before catch-up only raises the length of the suspension that is n
 **A failed attempt** made the simulator's coordinator translate every commit of an operation with the samples that it had at the first one. No suspension can then extend a deadline, because each sample precedes every acknowledgement.
 But a server without a sample of its present boot then never counts, and 253 of 2,000 seeds had an avoidable refusal. An exception for such servers restores the bug, since nothing bounds a suspension before their first sample.
 
-**Not built.** A fix without clocks exists. A server would store its new boot on its sources before it catches up, every reply would carry those 14 boots, and a coordinator would discard the replies of earlier ones.
-That adds synced writes to each catch-up and bytes to every reply, and the repeated requests do not fit the proof of the 28.
-
-**Tests:** `TestShortSuspensionExtendsNoDeadline` feeds clock readings to a `Node`. The scripts are `TestCommitAfterAnUndetectedSuspensionFindsItsFragments` and the expected failure
-`TestKnownIssueUndetectedSuspensionOutlastsACatchUp`.
+**Tests:** `TestShortSuspensionExtendsNoDeadline` feeds clock readings to a `Node`. The scripts are `TestCommitAfterAnUndetectedSuspensionFindsItsFragments` and
+those of `internal/tools/sim/suspension_test.go`.
