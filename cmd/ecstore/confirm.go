@@ -36,7 +36,7 @@ func newMembershipCommand(use, short string, validateArguments cobra.PositionalA
 		if isMajorityLost {
 			s.ConfirmMajorityLoss = func(serverNames []string) error {
 				fmt.Fprintf(s.errorOutput, "These %d servers do not reply, or cannot write to their disks: %s\n"+
-					"The command will go on without them. If they are only stopped or cut off, they may have changes of membership that will be lost.\n",
+					"The command will continue without them. If they are only stopped or cut off, they may have changes of membership that will be lost.\n",
 					len(serverNames), strings.Join(serverNames, " "))
 				if isConfirmed {
 					return nil
@@ -46,7 +46,7 @@ func newMembershipCommand(use, short string, validateArguments cobra.PositionalA
 		}
 		return run(ctx, s, arguments)
 	})
-	command.Flags().BoolVar(&isMajorityLost, "majority-lost", false, "go on, after a confirmation, if half or more of the storage servers are destroyed or cannot write")
+	command.Flags().BoolVar(&isMajorityLost, "majority-lost", false, "continue, after a confirmation, if half or more of the storage servers are destroyed or cannot write")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm --majority-lost without a question")
 	return command
 }

@@ -130,6 +130,23 @@ func TestRestoreFollowsTheAddressesInTheServersMaps(t *testing.T) {
 	require.Zero(t, c.readMap().GetGeneration())
 }
 
+func TestRestoreFindsAServerThatIsNewerThanTheFileByItsID(t *testing.T) {
+	t.Parallel()
+	c := startRestorableCluster(t)
+	backup, expected := c.takeBackup(), c.readMap()
+	file, err := readSnapshot(backup)
+	require.NoError(t, err)
+	for index := range file.clusterMap.Nodes {
+		node := &file.clusterMap.Nodes[index]
+		node.Name, node.State = "earlier-"+node.Name, placement.StateRemoved
+	}
+	require.NoError(t, writeSnapshot(backup, file))
+	c.control.restartIn(t.TempDir())
+	require.Error(t, c.control.Restore(t.Context(), backup))
+	require.NoError(t, c.control.Restore(t.Context(), backup, expected.Nodes[3]))
+	require.Equal(t, expected.Nodes, c.readMap().Nodes)
+}
+
 // moveServers restarts all servers on new addresses.
 func (c *restorableCluster) moveServers() (nodes []placement.Node) {
 	c.stopServers(c.servers)

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -47,9 +48,12 @@ func (o *Operator) fetchMajorityMap(ctx context.Context, fileMap *placement.Map,
 		client: servers.getClient(fileMap.ClusterID), movedNodes: movedNodes,
 		isAsked: map[serverAddress]bool{}, replied: nodeSet{}, failures: map[protocol.NodeID]error{},
 	}
-	d.askServers(ctx, fileMap)
-	// A reply can name servers that are newer than the file.
-	for d.merged != nil && d.askServers(ctx, d.merged) > 0 {
+	d.askServers(ctx, fileMap.Nodes)
+	// A server that is newer than the file can be asked only if the operator has supplied its ID.
+	d.askServers(ctx, slices.DeleteFunc(slices.Clone(movedNodes), func(node placement.Node) bool { return node.ID == 0 }))
+	// A reply can name further servers.
+	for hasNewServers := d.merged != nil; hasNewServers; {
+		hasNewServers = d.askServers(ctx, d.merged.Nodes) > 0
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -79,10 +83,10 @@ func (d *mapDiscovery) newNoReplyError(m *placement.Map) error {
 	return fmt.Errorf("no server holds a slot of cluster_id=%q", m.ClusterID)
 }
 
-// askServers asks the servers of m that have not replied yet, unless it has tried their addresses. It returns their number.
-func (d *mapDiscovery) askServers(ctx context.Context, m *placement.Map) int {
+// askServers asks those of nodes that have not replied yet, unless it has tried their addresses. It returns their number.
+func (d *mapDiscovery) askServers(ctx context.Context, nodes []placement.Node) int {
 	var targets []placement.Node
-	for _, node := range m.Nodes {
+	for _, node := range nodes {
 		for _, moved := range d.movedNodes {
 			if moved.Name == node.Name {
 				node.Address = moved.Address

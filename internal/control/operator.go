@@ -19,7 +19,7 @@ import (
 type Operator struct {
 	database
 	credentials *security.Credentials
-	// ConfirmMajorityLoss, if set, lets a restore or a change of membership go on without a majority of the storage servers.
+	// ConfirmMajorityLoss, if set, lets a restore or a change of membership continue without a majority of the storage servers.
 	// It receives the names of the holders that are silent or cannot write, and returns an error to cancel the command.
 	ConfirmMajorityLoss func(serverNames []string) error
 	// followTimeout bounds the wait for running servers to receive a map. Only tests change it.

@@ -13,4 +13,6 @@ which brings back the epochs that a forced resume has missed.
 **Cost.** One read of the whole map per process and reconnection. Two resumes share a generation if their clocks show the same second, or are both behind the backup's generation.
 Reversible changes, such as a drain or an address, are still those of one map; membership is paused after each upload, so the operator can check them.
 
-**Tests.** `TestProxyOfARehearsalUploadsNoMapAfterARealRestore`, `TestDivergedMapsKeepTheProgressOfBoth`.
+The distinction between proxies and servers ended with [One history](../one-history.md), under which a rehearsal has another cluster ID.
+
+**Tests.** `TestDirectoryOfAVersion3RehearsalIsDiscarded`, `TestDivergedMapsKeepTheProgressOfBoth`.

@@ -1,4 +1,4 @@
-# A spare from an earlier rehearsal removes a real server (open)
+# A spare from an earlier rehearsal removed a real server
 
 **Found by** a tester (a model), on real processes.
 
@@ -10,4 +10,6 @@
 Merging only from a server with slots in the stored map would ignore a real server that joined after the backup and missed a forced resume, although its epochs are real.
 Merging only from an ancestor generation needs the ancestry in the map, which is a change of its format.
 
-**Test.** `TestKnownIssueSpareOfAnEarlierRehearsalRemovesAServer`, which is expected to fail.
+**Fix.** A rehearsal has another cluster ID, and version 4 discards the maps of earlier rehearsals. See [One history](../one-history.md), also for the cost.
+
+**Tests.** `TestRehearsalIsAnotherCluster`, `TestDirectoryOfAVersion3RehearsalIsDiscarded`, `TestRehearsalOfVersion3DoesNotAffectTheUpgradedCluster`.

@@ -18,6 +18,6 @@
 **Cost.** An addition takes a lock in etcd and a synced round trip to all servers, or 5 s if one does not reply. One that fails after its reservation, and is not repeated, leaves a removed node per ID in the map.
 By reasoning, two copies that add the same server in different batches, before a replying server has either map, give it two IDs, and a merge keeps both.
 
-**Open.** Two commands still assign one ID if no server stores the first reservation and answers the second.
+**Second fix.** Two commands still assigned one ID if no server stored the first reservation and answered the second. A reservation now needs [a majority](../one-history.md) after all, and `--majority-lost` covers the recovery from lost disks.
 
-**Tests.** `TestCopiesOfAControlPlaneWithOneCommonServerAssignDistinctNodeIDs`, `TestControlPlaneThatLacksANodeAddsNone`, and the expected failure `TestKnownIssueCopiesWithoutACommonServerAssignOneNodeIDTwice`.
+**Tests.** `TestCopiesOfAControlPlaneAssignDistinctNodeIDs`, `TestControlPlaneThatLacksANodeAddsNone`, `TestNodeIDNeedsTheGrantsOfAMajority`, `TestNodeCommandsNeedAMajority`.

@@ -3,7 +3,6 @@ package audit
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -152,16 +151,12 @@ func (c *cluster) backUpControlPlane() (path string) {
 	return path
 }
 
-// restoreControlPlane follows docs/operator/deployment.md.
+// restoreControlPlane follows docs/operator/restore.md.
 func (c *cluster) restoreControlPlane(backup string, resumeFlags ...string) {
-	c.Kill("control-0")
-	require.NoError(c.t, os.RemoveAll(filepath.Join(c.GetProcess("control-0").DataDirectory, "etcd")))
-	c.Restart("control-0")
+	c.EmptyControlPlane()
 	c.RunCommand("control", "restore", backup)
-	c.waitUntil("control resume succeeds", func() bool {
-		_, err := c.TryCommand(append([]string{"control", "resume"}, resumeFlags...)...)
-		return err == nil
-	})
+	c.ResumeMembership(resumeFlags...)
+	c.logEvent("the control plane is restored")
 }
 
 func (c *cluster) waitUntil(description string, condition func() bool) {

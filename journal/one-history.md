@@ -1,0 +1,76 @@
+# One history for each cluster ID
+
+This entry covers the map. [The catalog's log](catalog-log.md) has the same problem and its own rules.
+
+## Problem
+
+Six rounds of fixes had added special cases for rehearsals to the merge of maps, the members' fence, the proxies' fetch of the map
+and the restore. Each broke a legitimate restore or left a case open, and six known issues remained.
+
+They had one cause. `control resume --force` began a generation in etcd alone, under the real cluster ID, and every rehearsal without
+servers had to run it. A real restore and a rehearsal then left identical files, so no later rule could tell them apart. The same
+cause had an unlisted effect: with all servers stopped, `node add`, `replace` and `update` exited with 0, and a restore lost the changes.
+
+`TestRestoresKeepOneHistory` was written before the fix. It mixes catalog changes, node commands, backups, restores, rehearsals, old
+directories and outages. Of its first 12 seeds with 20 steps, 8 failed on the old code: 2 stopped the member, and 6 revived a revoked key.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The storage servers as the only truth, without etcd | Not built. After five lost disks, the map must change while its own partition refuses writes. Leases, watches and elections would have to be rebuilt. |
+| etcd as the only truth, with a new identity at each restore | Not built. A restore would lose every change since the backup, and rebinding all servers risks an outage. |
+| More special cases | Tried for [a rehearsal's backup](bugs/rehearsal-backup-replaces-the-catalog.md) and examined for [its spare](bugs/spare-of-an-earlier-rehearsal.md). Each breaks a real restore or needs the map's ancestry. |
+| Make a fork impossible | Chosen. A restore reads from a majority of the servers, a change writes to one, and only a rehearsal gets a new identity. |
+
+[Membership](../docs/design/membership.md#one-history) has the rules. They add no consensus protocol.
+
+## What the first design missed
+
+- **Replies are not enough.** The design required a majority's replies before a change. A second control plane beside the real one gets
+  those too, so its resume would have begun a generation, and the directory of its proxy would have stopped the real members. The
+  membership token proves that the servers follow this control plane. Raising the map version as the proof was rejected, because a
+  repeated command would then overtake the real history.
+- **A server need not sync at each change of the node list.** It syncs when a command asks, which keeps the write out of the watch.
+- **A failing disk must show before the commit.** The token therefore forces a write of the cache.
+- **The controller can raise the version too**, as when a maintenance expires. It now makes no step without a majority.
+- **The addresses can be the change.** `node update` asks a server at its old and its new address. A restore without any valid address
+  used to work, because the servers uploaded their maps. It now needs `--nodes-file`.
+- **One majority is not enough for a removal.** Eight of 15 servers could remove one of themselves, and leave 7 of 14.
+- **A restore cannot skip a map by its version** while it has only an older format, because a rehearsal's version is the highest.
+
+## Files from before version 4
+
+Existing rehearsal files have the real ID, so the special cases could go only together with a rule that discards older formats.
+`TestRehearsalOfVersion3DoesNotAffectTheUpgradedCluster` lets the release of version 3 rehearse, upgrades the cluster, and then uses that
+rehearsal's backup and its directories of a holder, a spare and a proxy.
+
+During the upgrade, at cluster version 3, the protection is weaker:
+
+- The servers report no token and no stored version, so a command counts those that use the map.
+- A member refuses any process of a later generation, and does not exit.
+- A holder on a rehearsal's directory can still give a restore its map, and any process can upload the removals of an earlier generation.
+
+## Cost
+
+A `node` command takes a lock and two synced writes on a majority, and fails while half of the servers are down. With 15 servers in one
+test process it took 20 ms. No large cluster was measured. Each command also makes every server and proxy rewrite its cache file once.
+
+An [earlier entry](bugs/two-control-planes-assign-one-node-id.md) rejected a majority, because `repair accept-loss` needs new servers however many
+are lost. `--majority-lost` answers that. These runbooks ran on real processes, with 14 servers:
+
+| Case | Result |
+|---|---|
+| `node add` after `init`, before any server has started | Refused. It succeeds once the servers run. |
+| 5 disks and the control plane are lost | Recovers with `resume --force`. |
+| 7 or 10 disks and the control plane are lost | Recovers with `--majority-lost` on the restore, the resume, each addition and the replacement. |
+| PUTs have filled all disks (100 MiB each) until 507 | `node add` succeeds, because the store leaves a reserve. |
+| Another program has filled all file systems | `node add` needs `--majority-lost`. |
+
+## What remains
+
+A false confirmation of `--majority-lost` can fork the history, and so can a restore on copies of most disks.
+
+By reasoning, one more case is left. A control plane commits versions that only a minority receives, and is then replaced by a copy
+of its directory at the majority's version. If it acknowledges a reversible change, such as an address, before that minority returns,
+the minority's higher version can undo it. Membership pauses when that happens.
