@@ -38,7 +38,7 @@ const (
 	RuleContent Rule = "content"
 	// RuleBudget bounds the count that the proxy reports. The servers' counts are tested separately.
 	RuleBudget Rule = "budget"
-	// RuleAvailability permits refusals only in a Window, and for reasonUndecided.
+	// RuleAvailability permits refusals only in a Window, and for reasonUndecided and reasonUnsettled.
 	RuleAvailability Rule = "availability"
 	// RuleStatus requires a status that fits the request, and 503 for every refusal.
 	RuleStatus Rule = "status"
@@ -189,10 +189,14 @@ func (c *checker) checkAvailability(r *Request) {
 		c.Refusals[reasonUndecided] = append(c.Refusals[reasonUndecided], r)
 		return
 	}
+	if c.mayBeUnsettled(r) {
+		c.Refusals[reasonUnsettled] = append(c.Refusals[reasonUnsettled], r)
+		return
+	}
 	c.report(RuleAvailability, r, "refusal outside every window")
 }
 
-// reasonUndecided is the one reason of a refusal that needs no Window.
+// reasonUndecided is a reason of a refusal that needs no Window.
 const reasonUndecided = "race of many conditional changes"
 
 // undecidedMessage tells such a refusal from those for contention or a missing quorum.

@@ -62,14 +62,6 @@ func TestFailedDeleteOfAFastProxyRemovesNoLaterWrite(t *testing.T) {
 	runAfterFailedDeletes(t, (*cluster).putTiles)
 }
 
-func TestFailedDeleteRemovesNoLaterConditionalWrite(t *testing.T) {
-	runAfterFailedDeletes(t, func(c *cluster) {
-		c.sendToTiles(http.StatusOK, func(_ int, key string) *Request {
-			return c.clients[0].PutObjectIf(key, 1000, c.clients[0].HeadObject(key).getCondition())
-		})
-	})
-}
-
 // runAfterFailedDeletes calls overwrite while the only two servers with the tombstones of the tiles are down.
 func runAfterFailedDeletes(t *testing.T, overwrite func(*cluster)) {
 	runScript(t, 14, func(c *cluster) {

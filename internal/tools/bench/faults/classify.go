@@ -27,6 +27,8 @@ const (
 	ReasonBacklog Reason = "backlog_after_outage"
 	// ReasonUndecided: another conditional change can have outbid this one, and further changes have hidden the winner.
 	ReasonUndecided Reason = "conditional_race"
+	// ReasonUnsettled: a conditional change followed a PUT or DELETE of its key that had failed or was still running.
+	ReasonUnsettled Reason = "unfinished_earlier_change"
 	// ReasonNotPermitted: no rule applies.
 	ReasonNotPermitted Reason = "not_permitted"
 )

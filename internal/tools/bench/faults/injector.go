@@ -254,6 +254,7 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		}
 	}
 	i.classifier.timeout = timeout
+	unsettled := findUnsettled(operations)
 	undecided, backlog := findUndecided(operations), newBacklogMatcher(&i.classifier, operations)
 	for operation := range operations {
 		if !operation.Outcome.IsRefusal() {
@@ -262,6 +263,8 @@ func (i *Injector) Summarize(operations iter.Seq[*history.Operation], timeout ti
 		reason := i.classifier.classifyRefusal(operation)
 		if reason == ReasonNotPermitted && undecided[operation] {
 			reason = ReasonUndecided
+		} else if reason == ReasonNotPermitted && unsettled[operation] {
+			reason = ReasonUnsettled
 		} else if reason == ReasonNotPermitted && backlog.matchRefusal(operation) {
 			reason = ReasonBacklog
 		}

@@ -63,7 +63,7 @@ func (c *keyChecker) addViolation(rule Rule, message string, evidence ...*Operat
 }
 
 func (c *keyChecker) addWrite(operation *Operation) {
-	if operation.Kind.IsRead() || (operation.Outcome != OK && !operation.Outcome.isIndeterminate()) {
+	if operation.Kind.IsRead() || (operation.Outcome != OK && !operation.Outcome.IsIndeterminate()) {
 		return
 	}
 	initial := newZone(operation)

@@ -70,7 +70,8 @@ func (o Outcome) IsAnswer() bool { return o == OK || o == NotFound || o == Preco
 // IsRefusal reports whether the operation ended without a right or wrong answer.
 func (o Outcome) IsRefusal() bool { return !o.IsAnswer() && o != WrongAnswer }
 
-func (o Outcome) isIndeterminate() bool { return o >= Refused && o <= WrongAnswer }
+// IsIndeterminate reports whether a change with this outcome may or may not take effect.
+func (o Outcome) IsIndeterminate() bool { return o >= Refused && o <= WrongAnswer }
 
 // Operation is one request and its response. It takes 40 bytes and contains no
 // pointer, so the garbage collector never scans a history.
