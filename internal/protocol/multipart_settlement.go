@@ -41,9 +41,8 @@ func (r *UploadRecord) settleFailedChanges(published VersionID) error {
 	if err != errWriterRunning || mutation.IsDisabled("a repeated completion outlasts its own reservation") {
 		return err
 	}
-	// The reservation of the completion itself can be the running one. The resolution has already waited for the reply timeout.
-	timing := r.Executor.GetTiming()
-	r.Executor.Sleep(timing.GetDeadlineWait() - timing.GetReplyTimeout()/2)
+	// The reservation of the completion itself can be the running one. The resolution has already waited maxWriterWait for it.
+	r.Executor.Sleep(r.Executor.GetTiming().GetDeadlineWait() - maxWriterWait)
 	return r.Executor.Execute(r.Key, buildResolution)
 }
 

@@ -30,14 +30,19 @@ func (UnsettledError) Unwrap() error   { return ErrUnsettled }
 // A conditional change reads a key with a reservation at intervals that grow by a factor of 4 between these bounds.
 const minReservationPollInterval, maxReservationPollInterval = 4 * time.Millisecond, 256 * time.Millisecond
 
+// maxWriterWait bounds the sum of those intervals. It leaves the rest of the deadline for the ballots and the commit. The reply
+// timeout cannot serve as that bound, because it fires early if no healthy server owes a reply.
+const maxWriterWait = 2 * time.Second
+
 // settlement is the progress of a ConditionalChange in settling the versions that were reserved when it began.
 type settlement struct {
 	// reserved is Reservation.Write of the first read. It covers every change that had failed before that read began.
 	reserved StateID
 	hasRead  bool
 	// running is reservationReport.running of the latest read.
-	running      Version
-	pollInterval time.Duration
+	running Version
+	// pollInterval is the latest interval between two reads, and waitTime the sum of all.
+	pollInterval, waitTime time.Duration
 	// writeFloor is zero until a prepare has shown that no writer of a reserved version is running. Later prepares store it.
 	writeFloor DataTimestamp
 	// minTimestamp is writeFloor if the latest prepare has completed the settlement, and otherwise zero.
@@ -98,7 +103,7 @@ func (c *ConditionalChange) needsSettlement() bool {
 		!mutation.IsDisabled("a conditional change passes only settled versions")
 }
 
-// awaitReservedVersion gives a running writer of a reserved version time to commit it, until the reply timeout. It
+// awaitReservedVersion gives a running writer of a reserved version time to commit it, up to maxWriterWait. It
 // reports whether it has scheduled the next step.
 func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
 	if !c.write.origin.UsesFormat4 {
@@ -112,12 +117,13 @@ func (c *ConditionalChange) awaitReservedVersion() (isWaiting bool) {
 }
 
 func (c *ConditionalChange) mayAwaitWriter() bool {
-	return !c.hasTimedOut && !mutation.IsDisabled("a conditional change waits for a running writer")
+	return c.settlement.waitTime < maxWriterWait && !mutation.IsDisabled("a conditional change waits for a running writer")
 }
 
 func (c *ConditionalChange) pollReservedVersion() {
 	s := &c.settlement
 	s.pollInterval = min(max(4*s.pollInterval, minReservationPollInterval), maxReservationPollInterval)
+	s.waitTime += s.pollInterval
 	c.sleep(s.pollInterval, func() {
 		c.wallNanos = 0 // readBase then queries the time if the clocks in its replies disagree.
 		c.readBase(c.evaluateBase)
@@ -154,10 +160,8 @@ func (c *ConditionalChange) settleReservations(next func()) {
 	switch storedFloor := promises.consensus.WriteFloor; {
 	case isRunning && c.mayAwaitWriter():
 		c.pollReservedVersion()
-	case promises.isContended && !c.hasTimedOut:
-		c.backOff()
 	case promises.isContended:
-		c.refuse(ErrContended)
+		c.backOff()
 	case !hasAllVoters:
 		c.refuse(errMissingVoters)
 	case isRunning:

@@ -39,7 +39,9 @@ func testConditionalPutSettlesAFailedDelete(t *testing.T) {
 		require.ErrorAs(t, err, new(object.UnsettledError))
 		require.ErrorContains(t, err, cause)
 	}
+	started := time.Now()
 	requireRefusal("deadline")
+	require.GreaterOrEqual(t, time.Since(started), 2*time.Second, "the change must wait for a writer that may be running")
 
 	time.Sleep(protocol.DefaultTiming.GetDeadlineWait())
 	holder := cluster.GetHolder(key, 3)

@@ -16,6 +16,9 @@ const (
 	reasonUnusableMarker     = "refusal: a conditional change met the marker of a failed change that it could not commit"
 )
 
+// minWriterWait is how long a conditional change must wait for a writer that may be running.
+const minWriterWait = 2 * time.Second
+
 // hasLineage reports whether id is a conditional version of format 4. It repeats the encoding of package protocol on purpose.
 func hasLineage(id *protocol.StateID) bool {
 	_, writer := id.Metadata[protocol.RegisterDate].Parts()
@@ -46,7 +49,7 @@ func (r *clientRequest) findUnsettledReason() string {
 		return ""
 	case steadyVoters != protocol.AllSlots:
 		return reasonSettlementVoters
-	case slices.ContainsFunc(c.servers, r.mayShowRunningWriter):
+	case c.now-r.started >= minWriterWait && slices.ContainsFunc(c.servers, r.mayShowRunningWriter):
 		return reasonReservationRunning
 	case marked != 0:
 		return reasonUnusableMarker
