@@ -206,8 +206,8 @@ func newAcceptLossCommand() *cobra.Command {
 		}
 		printDependentObjects(s, loss)
 		if len(loss.SilentServers) > 0 {
-			fmt.Fprintf(s.errorOutput, "These removed servers do not respond, and their disks will count as lost: %s. If one of the disks can still be read, start its server first.\n",
-				strings.Join(loss.SilentServers, " "))
+			fmt.Fprintf(s.errorOutput, "These removed servers do not respond, and their disks will count as lost: %s. %d unreadable objects may need them.\n",
+				strings.Join(loss.SilentServers, " "), loss.SilentServerObjects)
 		}
 		if !isConfirmed {
 			if err := confirmLoss(ctx, s, loss); err != nil {
@@ -253,7 +253,7 @@ func printDependentObjects(s *operatorSession, loss *control.Loss) {
 
 func confirmLoss(ctx context.Context, s *operatorSession, loss *control.Loss) error {
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
-		"Writes that only those disks knew of will be lost. Removed servers that are down now must never run again on their old directories.\n",
+		"Writes that only those disks knew of will be lost. If such a disk can still be read, start its server first: afterwards it must never run on its old directory.\n",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
 	if err := s.askConfirmation(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)

@@ -44,6 +44,8 @@ type Loss struct {
 	// SilentServers names, in sorted order, the removed servers that do not respond, and whose disks AcceptLoss declares lost. Each
 	// belongs to one of Partitions, or to a partition with an unreadable object.
 	SilentServers []string `json:"silent_servers,omitempty"`
+	// SilentServerObjects counts the unreadable objects of the partitions of SilentServers.
+	SilentServerObjects int `json:"silent_server_objects,omitempty"`
 	// SkippedPartitions holds the partitions that refuse writes and have a server that is neither working nor removed.
 	SkippedPartitions []protocol.PartitionID `json:"skipped_partitions,omitempty"`
 	// SkipReason names those servers for the last of SkippedPartitions.
@@ -53,12 +55,12 @@ type Loss struct {
 
 	// passedComparisons lets checkMarkers scan a partition again only if its servers have changed.
 	passedComparisons map[protocol.PartitionID]markerComparison
-	// silentIDs identifies SilentServers, since the name of a removed server can be used again.
+	// silentIDs identifies the SilentServers that the map has to mark. The name of a removed server can be used again.
 	silentIDs []protocol.NodeID
 }
 
 // IsEmpty reports whether there is nothing for an operator to confirm.
-func (l *Loss) IsEmpty() bool { return len(l.Partitions)+len(l.HiddenKeys)+len(l.SilentServers) == 0 }
+func (l *Loss) IsEmpty() bool { return len(l.Partitions)+len(l.HiddenKeys)+len(l.silentIDs) == 0 }
 
 // FindLoss fails if it finds no loss only because servers are down that may return, or if a write is known only to failing servers.
 // silent is from FindSilentServers.
@@ -96,7 +98,7 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 			loss.addDependentKeys(cluster, partition, dependentKeys)
 		}
 		if isBlocked || unreadableCount > 0 {
-			loss.addSilentServers(cluster, partition, silent)
+			loss.addSilentServers(cluster, partition, silent, unreadableCount)
 		}
 	}
 	if loss.IsEmpty() {

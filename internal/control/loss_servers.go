@@ -78,14 +78,24 @@ func isDiskLost(m *placement.Map, node *health.Node) bool {
 	return node.IsAbandoned || m.ClusterVersion < format.Version4
 }
 
-// addSilentServers adds those of silent that partition lists, unless their disks already count as lost.
-func (l *Loss) addSilentServers(cluster *health.Cluster, partition protocol.PartitionID, silent []protocol.NodeID) {
+// addSilentServers adds those of silent that partition lists and that are not yet abandoned. The partition has unreadableCount unreadable keys.
+func (l *Loss) addSilentServers(cluster *health.Cluster, partition protocol.PartitionID, silent []protocol.NodeID, unreadableCount int) {
+	hasSilentServer := false
 	for _, node := range listMissingServers(cluster, partition, silent) {
-		if slices.Contains(silent, node.ID) && !isDiskLost(cluster.Map, node) && !slices.Contains(l.silentIDs, node.ID) {
-			l.silentIDs, l.SilentServers = append(l.silentIDs, node.ID), append(l.SilentServers, node.Name)
+		if node.IsAbandoned || !slices.Contains(silent, node.ID) {
+			continue
+		}
+		hasSilentServer = true
+		l.SilentServers = append(l.SilentServers, node.Name)
+		if !isDiskLost(cluster.Map, node) && !slices.Contains(l.silentIDs, node.ID) {
+			l.silentIDs = append(l.silentIDs, node.ID)
 		}
 	}
+	if hasSilentServer {
+		l.SilentServerObjects += unreadableCount
+	}
 	slices.Sort(l.SilentServers)
+	l.SilentServers = slices.Compact(l.SilentServers)
 }
 
 // abandonSilentServers records in the map that the operator has given up loss.SilentServers. It fails if one of them

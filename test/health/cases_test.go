@@ -162,6 +162,7 @@ func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 	errUnconfirmed := h.tryCommand("repair", "accept-loss")
 	require.ErrorContains(t, errUnconfirmed, "nothing was changed")
 	require.ErrorContains(t, errUnconfirmed, "their disks will count as lost: "+strings.Join(slices.Sorted(slices.Values(names)), " "))
+	require.NotContains(t, errUnconfirmed.Error(), ". 0 unreadable objects may need them")
 	require.Positive(t, h.getStatus().BlockedPartitions)
 	h.RunCommand("repair", "accept-loss", "--yes")
 	h.resolveLostObjects()
