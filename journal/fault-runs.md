@@ -286,3 +286,7 @@ The run still failed, with 758,482 refusals that no fault permits. They began be
 
 The 25-minute run at commit b7f9d67, on 8 cores, had 160 faults and 6.3 million operations, no violation, and no refusal that no fault permits. The audit passed.
 The run failed because the generator [did not restart a server](bugs/fault-run-takes-a-reused-pid-for-its-server.md) after 16 minutes, which also ended the faults.
+
+A later 25-minute run of the command in [Testing](../docs/development/testing.md#longer-runs), on 8 AMD EPYC cores and reported in commit 977d577, had 6.3 million operations and 258 faults.
+It had no violation, and no refusal that no fault permits. Servers voted within 12 s of a fault's end, and redundancy was full within 33 s.
+Afterwards every object had 14 fragments, and the disks held 1.16 times the coded size.
