@@ -13,16 +13,8 @@ import (
 // authorizationPollInterval spaces the calls of IsAuthorizationPending by one waiter.
 const authorizationPollInterval = 10 * time.Millisecond
 
-// AuthorizedClient is a client whose IsDisconnected is also true while its authorization is unconfirmed.
-type AuthorizedClient interface {
-	protocol.Client
-	// IsAuthorizationPending reports whether the confirmation has expired or is about to, and is being renewed. It must not block.
-	IsAuthorizationPending() bool
-}
-
 func isAuthorizationPending(client protocol.Client) bool {
-	authorized, isAuthorized := client.(AuthorizedClient)
-	return isAuthorized && authorized.IsAuthorizationPending()
+	return client != nil && client.IsAuthorizationPending()
 }
 
 // AwaitAuthorization returns once the authorization of client, which may be nil, is not pending, or after a deadline.

@@ -275,7 +275,9 @@ func TestNextPieceWaitsForTheHandoffsOnASlowLink(t *testing.T) {
 	}
 }
 
-type disconnectedClient struct{}
+type disconnectedClient struct{ protocol.Client }
+
+func (disconnectedClient) IsAuthorizationPending() bool { return false }
 
 func (disconnectedClient) IsDisconnected() bool { return true }
 

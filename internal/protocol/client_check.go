@@ -9,27 +9,30 @@ import (
 // A change polls the probe of its client at doubling intervals between these bounds.
 const minProbePollInterval, maxProbePollInterval = 500 * time.Microsecond, 16 * time.Millisecond
 
-// maxProposalProofAge is the maxProofAge of a conditional change. With 0, each ballot would last a round trip to its
-// client, during which any other prepare outbids it.
-const maxProposalProofAge = 250 * time.Millisecond
-
-// ProbedClient is a Client whose disconnection the network can hide.
-type ProbedClient interface {
-	Client
-	// PollProbe reports whether the client is known to have waited at *startTime - maxProofAge or later, and otherwise probes it.
-	// If *startTime is 0, it first stores its own monotonic time there. It must not block, and is not called once the Operation is done.
-	PollProbe(startTime *time.Duration, maxProofAge time.Duration) (isAnswered bool)
+// Client is the requester of a change. A change that outlives its client must not replace a write that has begun since
+// the client gave up; docs/design/client-liveness.md has the rules. No method may block, and none is called once the
+// Operation is done.
+type Client interface {
+	// IsDisconnected reports whether the change must not be made: the client is known to have stopped waiting, or its
+	// authorization is revoked or unconfirmed.
+	IsDisconnected() bool
+	// IsAuthorizationPending reports whether the confirmation of that authorization has expired or is about to, and is
+	// being renewed. A coordinator then postpones the events that may lead to IsDisconnected.
+	IsAuthorizationPending() bool
+	// PollProbe reports whether the client is known to have waited at *startTime or later, and otherwise probes it, because
+	// the network can hide a disconnection. If *startTime is 0, it first stores its own monotonic time there.
+	PollProbe(startTime *time.Duration) (isAnswered bool)
+	// HasReceivedVersion reports whether the client had received a response with the version id, which is not zero,
+	// before it sent its request.
+	HasReceivedVersion(id VersionID) bool
 }
 
-// clientProbe is the wait of a change for a ProbedClient, directly before its first irrevocable step.
+// clientProbe is the wait of a change for proof that its client still waited at the first call of pollClient.
 type clientProbe struct{ startTime, pollInterval time.Duration }
 
-// pollClient reports whether the change may continue. If not, the next call is due after pollInterval.
-func (p *clientProbe) pollClient(client Client, maxProofAge time.Duration) (isAnswered bool) {
-	if mutation.IsDisabled("the probe of a client follows the reservation") {
-		maxProofAge = maxProposalProofAge
-	}
-	if probed, isProbed := client.(ProbedClient); !isProbed || mutation.IsDisabled("a change waits for the probe of its client") || probed.PollProbe(&p.startTime, maxProofAge) {
+// pollClient reports whether the change may continue. If not, the next call is due after pollInterval. client may be nil.
+func (p *clientProbe) pollClient(client Client) (isAnswered bool) {
+	if client == nil || mutation.IsDisabled("a change waits for the probe of its client") || client.PollProbe(&p.startTime) {
 		*p = clientProbe{}
 		return true
 	}
@@ -38,6 +41,34 @@ func (p *clientProbe) pollClient(client Client, maxProofAge time.Duration) (isAn
 }
 
 func (p *clientProbe) isPending() bool { return p.pollInterval != 0 }
+
+// baseProof says that the client of a conditional change still waited when base existed.
+type baseProof struct {
+	base        Version
+	isConfirmed bool
+}
+
+// pollBaseProof reports whether c may propose a successor of its base. If not, the next call is due after the
+// pollInterval of its probe.
+//
+// A successor replaces only its base, so it undoes no write that began after the client left if the client still waited
+// when the base existed. That proof holds for every ballot on the same base. A further probe is needed only if the
+// condition also holds for another version. A change of an upload's record replaces no version, and needs no proof.
+func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
+	client, base := c.write.origin.Client, c.base.ID.Version
+	if client == nil || !c.writesVersion() {
+		return true
+	}
+	proof := &c.baseProof
+	if proof.base != base && !mutation.IsDisabled("the proof of a client holds for one base") {
+		*proof, c.write.probe = baseProof{base: base}, clientProbe{}
+	}
+	if !proof.isConfirmed || mutation.IsDisabled("the proof of a client outlasts a ballot") {
+		hasReceivedBase := !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe")
+		proof.isConfirmed = hasReceivedBase || c.write.probe.pollClient(client)
+	}
+	return proof.isConfirmed
+}
 
 // ClientChecker is an Operation that may call Client.IsDisconnected.
 type ClientChecker interface {

@@ -61,6 +61,8 @@ type ConditionalChange struct {
 	fenceWait     fenceWait
 	guardWait     guardWait
 
+	baseProof baseProof
+
 	backoff, remainingWait, pollInterval time.Duration
 }
 
@@ -411,7 +413,7 @@ func (c *ConditionalChange) proposeOwn() {
 		if c.own == nil && c.write.origin.isAbandoned() {
 			c.write.end(ErrAbandoned)
 			return
-		} else if c.own == nil && !c.write.probe.pollClient(c.write.origin.Client, maxProposalProofAge) {
+		} else if c.own == nil && !c.pollBaseProof() {
 			c.sleep(c.write.probe.pollInterval, c.proposeOwn)
 			return
 		}

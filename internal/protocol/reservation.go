@@ -176,7 +176,7 @@ func (c *committer) advanceReservation() {
 		} else {
 			c.end(ErrAbandoned)
 		}
-	case !c.probe.pollClient(c.origin.Client, 0):
+	case !c.probe.pollClient(c.origin.Client):
 		if !c.isWakeScheduled {
 			c.isWakeScheduled = true
 			c.Sender.WakeAfter(c.probe.pollInterval)

@@ -24,13 +24,6 @@ const (
 	FailedChangeWindow = 2 * (MaxClockError + maxClockSpread)
 )
 
-// Client is the requester of a change.
-type Client interface {
-	// IsDisconnected reports whether the client no longer waits for the result. It must not block,
-	// and is not called once the Operation is done.
-	IsDisconnected() bool
-}
-
 // ErrAbandoned fails a change whose Client has disconnected. It has sent no commit.
 var ErrAbandoned = errors.New("the client has disconnected")
 

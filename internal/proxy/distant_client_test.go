@@ -19,14 +19,13 @@ import (
 
 // distantClient acknowledges each probe once a call of waitForRoundTrip has returned.
 type distantClient struct {
+	constantClient
 	waitForRoundTrip func()
 	probes           sync.WaitGroup
 	isAnswered       atomic.Bool
 }
 
-func (c *distantClient) IsDisconnected() bool { return false }
-
-func (c *distantClient) PollProbe(startTime *time.Duration, _ time.Duration) bool {
+func (c *distantClient) PollProbe(startTime *time.Duration) bool {
 	if *startTime != 0 {
 		return c.isAnswered.Load()
 	}

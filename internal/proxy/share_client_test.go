@@ -17,7 +17,11 @@ type constantClient struct{ isReachable bool }
 
 func (constantClient) IsDisconnected() bool { return false }
 
-func (c constantClient) PollProbe(startTime *time.Duration, _ time.Duration) bool {
+func (constantClient) IsAuthorizationPending() bool { return false }
+
+func (constantClient) HasReceivedVersion(protocol.VersionID) bool { return false }
+
+func (c constantClient) PollProbe(startTime *time.Duration) bool {
 	*startTime = 1
 	return c.isReachable
 }
@@ -27,7 +31,7 @@ func TestUnreachableClientsDelayASharedChangeOnlyOnce(t *testing.T) {
 		const pollInterval = 10 * time.Millisecond
 		change := func(client object.Client) error {
 			for start, probeTime := time.Now(), new(time.Duration); time.Since(start) < protocol.DefaultTiming.Deadline; time.Sleep(pollInterval) {
-				if client.(protocol.ProbedClient).PollProbe(probeTime, 0) {
+				if client.PollProbe(probeTime) {
 					return nil
 				}
 			}

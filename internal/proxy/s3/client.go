@@ -37,15 +37,12 @@ var errKeyUnconfirmed = errors.New("the access key was not confirmed at the last
 // errProbeUnanswered is a 503, because slow servers may have left the client no time.
 var errProbeUnanswered = fmt.Errorf("%w: the client acknowledged no probe before the deadline, or the response had no bytes left for one", object.ErrUnavailable)
 
-var (
-	_ coordinator.AuthorizedClient = (*request)(nil)
-	_ protocol.ProbedClient        = (*request)(nil)
-)
+var _ object.Client = (*request)(nil)
 
 // IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
-// is also true while checkAuthorization fails.
+// is also true while checkAuthorization fails, and once a probe is needed for which the response has no bytes left.
 func (r *request) IsDisconnected() bool {
-	if r.Exchange.IsDisconnected() {
+	if r.Exchange.IsDisconnected() || r.hasExhaustedProbes.Load() {
 		return true
 	}
 	err := r.checkAuthorization()
@@ -64,13 +61,12 @@ func (r *request) checkAuthorization() error {
 	return r.copyRunGuard.Check()
 }
 
-// PollProbe implements protocol.ProbedClient. Once the probes have used up the start of the status line, a response with
-// heartbeats begins early. Any other request is then refused, except a conditional change and a long operation,
-// which can need that many probes without a fault, and rely on IsDisconnected alone.
-func (r *request) PollProbe(startTime *time.Duration, maxProofAge time.Duration) (isAnswered bool) {
+// PollProbe implements object.Client. Once the probes have used up the start of the status line, a response with
+// heartbeats begins early. The change of any other request then fails, because nothing shows that its client still waits.
+func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 	r.probeMutex.Lock()
 	defer r.probeMutex.Unlock()
-	if r.HasProof(startTime, maxProofAge) {
+	if r.HasProof(startTime) {
 		return true
 	}
 	r.hasAwaitedProbe.Store(true)
@@ -84,13 +80,17 @@ func (r *request) PollProbe(startTime *time.Duration, maxProofAge time.Duration)
 		}
 	}
 	if !r.CanProbe() {
-		return maxProofAge > 0 || r.isLongOperation
+		r.hasExhaustedProbes.Store(true)
+		return false
 	}
 	r.Exchange.PollProbe()
-	return r.HasProof(startTime, maxProofAge)
+	return r.HasProof(startTime)
 }
 
-// IsAuthorizationPending implements coordinator.AuthorizedClient.
+// HasReceivedVersion implements object.Client.
+func (r *request) HasReceivedVersion(id protocol.VersionID) bool { return id == r.GetReceivedVersion() }
+
+// IsAuthorizationPending implements object.Client.
 func (r *request) IsAuthorizationPending() bool {
 	return r.copyRunGuard.IsRenewalPending() || r.accessKey != nil && r.config.Catalog.IsConfirmationPending()
 }
@@ -109,8 +109,8 @@ func (r *request) newChangeContext() context.Context {
 // awaitProbe is a catalog.Probe.
 func (r *request) awaitProbe(timeout time.Duration) (isAnswered bool) {
 	var startTime time.Duration
-	for waited := time.Duration(0); !r.PollProbe(&startTime, 0); waited += catalogProbePollInterval {
-		if waited >= timeout || !r.CanProbe() || r.Exchange.IsDisconnected() {
+	for waited := time.Duration(0); !r.PollProbe(&startTime); waited += catalogProbePollInterval {
+		if waited >= timeout || r.hasExhaustedProbes.Load() || r.Exchange.IsDisconnected() {
 			return false
 		}
 		time.Sleep(catalogProbePollInterval)
@@ -143,19 +143,12 @@ func (r *request) explainAbandonment(err error) error {
 	return err
 }
 
-// confirmClient follows the last input of a change, which the network may have delayed beyond the client's timeout.
-func (r *request) confirmClient() error {
+// waitForLateFIN follows the last input of a change, which the network may have delayed beyond the client's timeout.
+// A load balancer answers every probe itself, so only the FIN that follows that input shows that its client has left.
+func (r *request) waitForLateFIN() {
 	hasLateBody := r.Headers.Get(unconfirmedBodyHeader) != "" && r.config.Now().Sub(r.now) > maxBodyDelay
 	if !r.hasWaitedForFIN && (hasLateBody || r.Headers.Get(unconfirmedClientHeader) != "") {
 		time.Sleep(lateFINDelay)
 		r.hasWaitedForFIN = r.ContentLength == 0
 	}
-	if h := r.heartbeat; h != nil {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-	}
-	if !r.ConfirmClient() {
-		return object.ErrAbandoned
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,9 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/testport"
 )
 
@@ -69,25 +72,53 @@ func (c lineChannel) Write(line []byte) (int, error) {
 
 // The server cannot tell such a request from one that the kernel of a departed client has retransmitted.
 func TestChangeOfAClientThatAcknowledgesNothingIsNotMade(t *testing.T) {
-	for _, change := range append([]objectChange{{"DELETE", "/tiles/a", ""}, {"PUT", "/tiles/a?x-amz-copy-source=tiles/a&x-amz-metadata-directive=REPLACE", "ignored"}}, changesWithBody...) {
-		t.Run(change.method+change.target, func(t *testing.T) {
-			t.Parallel()
-			lines := make(lineChannel, 10)
-			f := newFixture(t, func(config *s3.Config) {
-				config.StallTimeout, config.AccessLog, config.Logger = 2*time.Second, true, slog.New(slog.NewTextHandler(lines, nil))
-			})
-			f.putObject("a", []byte("old"))
-			<-lines
-			before := f.readStoredInfo("a")
-			connection, err := net.Dial("tcp", f.address)
-			require.NoError(t, err)
-			defer connection.Close()
-			testport.DropPackets(t, connection)
-			require.NoError(t, signRequest(t, f.newRequest(change.method, change.target, change.body), time.Now()).Write(connection))
-			require.Contains(t, <-lines, "status=400")
-			require.Equal(t, before, f.readStoredInfo("a"))
-		})
+	t.Parallel()
+	lines := make(lineChannel, 100)
+	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now)
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store, config.AccessLog, config.Logger = store, true, slog.New(slog.NewTextHandler(lines, nil))
+	})
+	waitForResponses := func(responseCount int) {
+		for responseCount > 0 {
+			if strings.Contains(<-lines, `msg="s3 request" `) {
+				responseCount--
+			}
+		}
 	}
+	readStoredInfo := func(key string) object.Info {
+		stored, err := store.Get(object.GetRequest{Key: "tiles/" + key, MetadataOnly: true})
+		require.NoError(t, err)
+		return stored.Info
+	}
+	// Each change has a key of its own, so that none waits for another.
+	upload := f.createUpload("upload", "", "")
+	requests := map[string]*http.Request{
+		"put":         f.newRequest("PUT", "/tiles/put", "new"),
+		"conditional": f.newRequest("PUT", "/tiles/conditional", "new", "If-Match: *"),
+		"delete":      f.newRequest("DELETE", "/tiles/delete", ""),
+		"self-copy":   f.newRequest("PUT", "/tiles/self-copy", "ignored", "x-amz-copy-source: tiles/self-copy", "x-amz-metadata-directive: REPLACE"),
+		"tags":        f.newRequest("PUT", "/tiles/tags?tagging", changesWithBody[1].body),
+		"a":           f.newRequest("POST", "/tiles?delete", deleteOneObject.body),
+		"upload":      f.newRequest("DELETE", "/tiles/upload?uploadId="+*upload.id, ""),
+	}
+	expected := map[string]object.Info{}
+	for key := range requests {
+		f.putObject(key, []byte("old"))
+		expected[key] = readStoredInfo(key)
+	}
+	waitForResponses(1 + len(requests))
+	for _, request := range requests {
+		connection, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		defer connection.Close()
+		testport.DropPackets(t, connection)
+		require.NoError(t, signRequest(t, request, time.Now()).Write(connection))
+	}
+	waitForResponses(len(requests))
+	for key := range requests {
+		require.Equal(t, expected[key], readStoredInfo(key), key)
+	}
+	upload.putPart(1, []byte("the upload is still open"))
 }
 
 func TestChangeOfAnUnconfirmedClientWaitsForItsFIN(t *testing.T) {

@@ -83,7 +83,13 @@ func (s *Server) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.startHeartbeat(s.config.HeartbeatInterval) // Its spaces are the probes of a long request.
+	// The keys need more probes than the start of a status line has bytes for. The further ones are the spaces of the
+	// heartbeats, or without chunks the remainder of the status line, since the status does not depend on the keys.
+	if r.SupportsChunks() {
+		r.startHeartbeat(s.config.HeartbeatInterval)
+	} else {
+		r.PromiseStatusOK()
+	}
 	failures := make([]error, len(document.Object))
 	var group errgroup.Group
 	group.SetLimit(maxDeleteConcurrency)

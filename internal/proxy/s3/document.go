@@ -65,10 +65,11 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	if _, err = p.finish(crc64nvme.Checksum(r.document)); err != nil {
 		return nil, err
 	}
-	return r.document, r.confirmClient()
+	r.waitForLateFIN()
+	return r.document, nil
 }
 
-// receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte and answered a probe.
+// receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.
 func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
 	received, relay := r.getAccount().NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
 	defer received.Close()
@@ -78,9 +79,6 @@ func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
 		return err
 	} else if size > maxSize {
 		return r.newLengthError(maxSize)
-	}
-	if err := r.confirmClient(); err != nil {
-		return err
 	}
 	p.source = http.NoBody
 	if err := r.reserveMemory(min(decodedSizeRatio*int(size), maxDecodedSize)); err != nil {

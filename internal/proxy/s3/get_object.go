@@ -28,6 +28,7 @@ func (s *Server) getObject(r *request) error {
 		return err
 	}
 	defer result.Close()
+	r.RecordVersion(result.Version)
 	current, err := decodeVersion(&result.Info)
 	if err != nil {
 		return err

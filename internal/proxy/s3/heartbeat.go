@@ -23,7 +23,7 @@ type heartbeat struct {
 // startHeartbeat sends a heartbeat after each interval. The handler must then not use the request
 // body or the response, except through sendDocument or by returning an error.
 func (r *request) startHeartbeat(interval time.Duration) {
-	if r.isLongOperation = true; !r.SupportsChunks() || r.heartbeat != nil {
+	if !r.SupportsChunks() || r.heartbeat != nil {
 		return
 	}
 	h := &heartbeat{}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/multipart"
@@ -112,6 +114,10 @@ func (s *Server) abortMultipartUpload(r *request) error {
 	upload, _, err := s.getUpload(r)
 	if err != nil {
 		return err
+	}
+	// The store probes only for a change that writes a version.
+	if !r.awaitProbe(protocol.DefaultTiming.Deadline) {
+		return object.ErrAbandoned
 	}
 	if err := upload.Abort(s.config.Store, r); err != nil {
 		return err

@@ -232,8 +232,10 @@ func TestPartThatIsUploadedAgainDuringCompletion(t *testing.T) {
 	f.requireContent("a", []byte("data"))
 }
 
-// unprobedClient hides PollProbe, so that only IsDisconnected can stop its change.
+// unprobedClient answers every probe, so that only IsDisconnected can stop its change.
 type unprobedClient struct{ object.Client }
+
+func (unprobedClient) PollProbe(*time.Duration) bool { return true }
 
 // departureStore delays each change that has passed the front end until its client has left.
 type departureStore struct {

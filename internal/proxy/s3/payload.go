@@ -181,8 +181,8 @@ func (p *payload) readEnd() error {
 	return nil
 }
 
-// confirmedBody is a payload whose last Read includes the remaining waits for the client: for the end of the body, and for the
-// answer to a probe. The store counts its memory as held by a slow client only during a Read.
+// confirmedBody is a payload whose last Read includes the remaining waits for the client: for the end of the body, and for a
+// late FIN. The store counts its memory as held by a slow client only during a Read.
 type confirmedBody struct {
 	*payload
 	request *request
@@ -193,12 +193,10 @@ func (b confirmedBody) Read(destination []byte) (int, error) {
 	if count == 0 || b.readSize < b.size || err != nil && err != io.EOF {
 		return count, err
 	}
-	if err = b.readEnd(); err == nil {
-		err = b.request.confirmClient()
-	}
-	if err != nil {
+	if err := b.readEnd(); err != nil {
 		return 0, err // io.ReadFull would drop an error that accompanies the last byte.
 	}
+	b.request.waitForLateFIN()
 	return count, nil
 }
 

@@ -1,9 +1,13 @@
 package s3_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,18 +22,14 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
 	"ecstore/internal/storage/storagetest"
-	"ecstore/internal/testutil/knownissue"
 	"ecstore/internal/testutil/testport"
 )
 
-// conditionalProofAge is a maxProofAge of a conditional change that every earlier proof exceeds.
-const conditionalProofAge = time.Nanosecond
-
-// awaitProbes probes client as probeCount ballots of a conditional change do.
+// awaitProbes waits for the answers to probeCount successive probes of client.
 func awaitProbes(client object.Client, probeCount int) {
 	for range probeCount {
-		for startTime := new(time.Duration); !client.(protocol.ProbedClient).PollProbe(startTime, conditionalProofAge); {
-			time.Sleep(time.Millisecond)
+		for startTime := new(time.Duration); !client.PollProbe(startTime); {
+			time.Sleep(100 * time.Microsecond)
 		}
 	}
 }
@@ -70,20 +70,20 @@ func TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted(t *testing.T) {
 	f.requireContent("a", []byte("live"))
 }
 
-func TestResponseIsIntactAfterMoreProbesThanItsStatusLineAllows(t *testing.T) {
+func TestResponseIsIntactAfterItsProbes(t *testing.T) {
 	for _, c := range []struct {
 		objectChange
-		expectedStatus int
-		expectedBody   string
+		probeCount, expectedStatus int
+		expectedBody               string
 	}{
-		{objectChange{"DELETE", "/tiles/a", ""}, 204, "^$"},
-		{objectChange{"POST", "/tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>"}, 200, `^<\?xml[^<]* {2}<DeleteResult.*<Deleted><Key>a</Key>`},
+		{objectChange{"DELETE", "/tiles/a", ""}, 4, 204, "^$"},
+		{objectChange{"POST", "/tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>"}, 5, 200, `^<\?xml[^<]* {2}<DeleteResult.*<Deleted><Key>a</Key>`},
 	} {
 		t.Run(c.method, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, func(config *s3.Config) {
 				config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
-					awaitProbes(client, 5)
+					awaitProbes(client, c.probeCount)
 					return nil
 				}}
 			})
@@ -101,7 +101,7 @@ func TestDeleteObjectsStartsNoKeyAfterAnUnansweredProbe(t *testing.T) {
 		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
 			startedCount.Add(1)
 			probe.Do(func() {
-				client.(protocol.ProbedClient).PollProbe(new(time.Duration), 0)
+				client.PollProbe(new(time.Duration))
 			})
 			return object.ErrAbandoned
 		}}
@@ -112,8 +112,8 @@ func TestDeleteObjectsStartsNoKeyAfterAnUnansweredProbe(t *testing.T) {
 	require.LessOrEqual(t, int(startedCount.Load()), maxConcurrency)
 }
 
-// startDroppingClient sends change with httpVersion. It drops all further packets of the client between two sends on steps.
-func (f *fixture) startDroppingClient(t *testing.T, change objectChange, httpVersion string, steps <-chan struct{}) {
+// sendChange sends change with httpVersion on a new connection.
+func (f *fixture) sendChange(t *testing.T, change objectChange, httpVersion string) net.Conn {
 	connection, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -121,42 +121,108 @@ func (f *fixture) startDroppingClient(t *testing.T, change objectChange, httpVer
 	require.NoError(t, signRequest(t, f.newRequest(change.method, change.target, change.body), time.Now()).Write(&request))
 	_, err = connection.Write(bytes.Replace(request.Bytes(), []byte("HTTP/1.1"), []byte(httpVersion), 1))
 	require.NoError(t, err)
+	return connection
+}
+
+// startDroppingClient sends change with httpVersion. It drops all further packets of the client between two sends on steps.
+func (f *fixture) startDroppingClient(t *testing.T, change objectChange, httpVersion string, steps <-chan struct{}) {
+	connection := f.sendChange(t, change, httpVersion)
 	<-steps
 	testport.DropPackets(t, connection)
 	<-steps
 }
 
-// pollFifthProbe returns the result of PollProbe for a client that became unreachable after 4 probes.
-func pollFifthProbe(t *testing.T, change objectChange, httpVersion string, maxProofAge time.Duration) (isAnswered bool) {
-	steps, results := make(chan struct{}), make(chan bool)
-	f := newFixture(t, func(config *s3.Config) {
-		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
+var deleteOneObject = objectChange{"POST", "/tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>"}
+
+// probingComposeStore calls probeClient instead of completing an upload.
+type probingComposeStore struct {
+	object.Store
+	probeClient func(key string, client object.Client) error
+}
+
+func (s probingComposeStore) Compose(request object.ComposeRequest) error {
+	return s.probeClient(request.Key, request.Client)
+}
+
+// The client becomes unreachable after 4 probes, which have used up the start of the status line.
+func TestNoChangeSkipsItsFifthProbe(t *testing.T) {
+	for _, httpVersion := range []string{"HTTP/1.0", "HTTP/1.1"} {
+		steps, results := make(chan struct{}), make(chan bool)
+		probeClient := func(_ string, client object.Client) error {
 			awaitProbes(client, 4)
 			steps <- struct{}{}
 			steps <- struct{}{}
-			results <- client.(protocol.ProbedClient).PollProbe(new(time.Duration), maxProofAge)
+			results <- client.PollProbe(new(time.Duration))
 			return nil
+		}
+		f := newFixture(t, func(config *s3.Config) {
+			config.Store = probingComposeStore{hookedDeleteStore{config.Store, probeClient}, probeClient}
+		})
+		upload := f.createUpload("a", "", "")
+		parts := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", *upload.putPart(1, []byte("data")).ETag)
+		for _, change := range []objectChange{{"DELETE", "/tiles/a", ""}, deleteOneObject, {"POST", "/tiles/a?uploadId=" + *upload.id, parts}} {
+			f.startDroppingClient(t, change, httpVersion, steps)
+			require.False(t, <-results, "%s %s %s", change.method, change.target, httpVersion)
+		}
+	}
+}
+
+func TestChangeWithoutBytesForAProbeIsRefusedAtOnce(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
+			awaitProbes(client, 4)
+			assert.False(t, client.IsDisconnected())
+			assert.False(t, client.PollProbe(new(time.Duration)))
+			assert.True(t, client.IsDisconnected())
+			return object.ErrAbandoned
 		}}
 	})
-	f.startDroppingClient(t, change, httpVersion, steps)
-	return <-results
+	f.requireError(503, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles/a", ""))
 }
 
-func TestUnconditionalChangeIsRefusedWithoutAFifthProbe(t *testing.T) {
-	for _, httpVersion := range []string{"HTTP/1.0", "HTTP/1.1"} {
-		require.False(t, pollFifthProbe(t, objectChange{"DELETE", "/tiles/a", ""}, httpVersion, 0))
-	}
-}
-
-func TestKnownIssueFifthProbeIsSkipped(t *testing.T) {
-	for name, isAnswered := range map[string]bool{
-		"conditional":   pollFifthProbe(t, objectChange{"DELETE", "/tiles/a", ""}, "HTTP/1.1", conditionalProofAge),
-		"DeleteObjects": pollFifthProbe(t, objectChange{"POST", "/tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>"}, "HTTP/1.0", 0),
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isAnswered) })
+// nginx uses HTTP/1.0, which has no chunks. Each key may need a probe of its own.
+func TestDeleteObjectsOverHTTP10HasAProbeForEachKey(t *testing.T) {
+	for _, probeCount := range []int{1, 5, 6, 7, 1000} {
+		f := newFixture(t, func(config *s3.Config) {
+			config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
+				awaitProbes(client, probeCount)
+				return nil
+			}}
 		})
+		response, err := http.ReadResponse(bufio.NewReader(f.sendChange(t, deleteOneObject, "HTTP/1.0")), nil)
+		require.NoError(t, err)
+		require.Regexp(t, "^200 +OK$", response.Status)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.EqualValues(t, len(body), response.ContentLength)
+		require.Contains(t, string(body), "<Deleted><Key>a</Key>")
 	}
+}
+
+func TestClientHasReceivedOnlyAVersionOfItsOwnConnection(t *testing.T) {
+	results := make(chan bool, 1)
+	f := newFixture(t, func(config *s3.Config) {
+		store := config.Store
+		config.Store = hookedDeleteStore{store, func(key string, client object.Client) error {
+			current, err := store.Get(object.GetRequest{Key: key, MetadataOnly: true})
+			results <- client.HasReceivedVersion(current.Version)
+			return err
+		}}
+	})
+	f.httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
+	hasReceivedCurrentVersion := func() bool {
+		f.requireStatus(204, f.sendSigned("DELETE", "/tiles/a", ""))
+		return <-results
+	}
+	f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "equal"))
+	require.True(t, hasReceivedCurrentVersion())
+	_, err := http.ReadResponse(bufio.NewReader(f.sendChange(t, objectChange{"PUT", "/tiles/a", "equal"}, "HTTP/1.1")), nil)
+	require.NoError(t, err)
+	require.False(t, hasReceivedCurrentVersion(), "another connection has written a version with the same ETag")
+	f.requireStatus(200, f.sendSigned("HEAD", "/tiles/a", ""))
+	require.True(t, hasReceivedCurrentVersion())
+	f.httpClient.CloseIdleConnections()
+	require.False(t, hasReceivedCurrentVersion())
 }
 
 // hookedUpdateCatalog replaces the UpdateBucket of its Catalog.

@@ -49,6 +49,7 @@ func (r *request) sendStored(info *object.Info) error {
 	}
 	r.EndHeader(attributes.AppendETag(r.BeginHeader("ETag")))
 	r.addChecksumHeaders(&attributes)
+	r.RecordVersion(info.Version)
 	return r.sendStatus(http.StatusOK)
 }
 
@@ -91,7 +92,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil && body.size == 0 {
-			err = r.confirmClient()
+			r.waitForLateFIN()
 		}
 		if err == nil {
 			// The bucket may have been deleted while the body arrived.

@@ -46,14 +46,12 @@ type request struct {
 	bucket *catalog.Bucket
 	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.
 	canReadTags bool
-	// hasWaitedForFIN says that confirmClient has waited after the last input of the request.
+	// hasWaitedForFIN says that waitForLateFIN has waited after the last input of the request.
 	hasWaitedForFIN bool
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
 	// copyRunGuard is nil unless the request is a write with the token of a copy run.
 	copyRunGuard *copyrun.Guard
-	// isLongOperation is set by startHeartbeat, even if the response cannot have heartbeats.
-	isLongOperation bool
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
 
@@ -65,9 +63,10 @@ type request struct {
 	memory transfer.Reservation
 	// refusal, if not nil, is the reason for which IsDisconnected has returned true for a connected client.
 	refusal atomic.Pointer[error]
-	// probeMutex serializes PollProbe for the concurrent changes of DeleteObjects. hasAwaitedProbe says that one has lacked a proof.
-	probeMutex      sync.Mutex
-	hasAwaitedProbe atomic.Bool
+	// probeMutex serializes PollProbe for the concurrent changes of DeleteObjects.
+	probeMutex sync.Mutex
+	// hasAwaitedProbe says that a change has lacked a proof, and hasExhaustedProbes that the response had no bytes for its probe.
+	hasAwaitedProbe, hasExhaustedProbes atomic.Bool
 }
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.

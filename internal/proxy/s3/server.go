@@ -181,11 +181,9 @@ func (s *Server) dispatch(r *request) error {
 		if err := s.openCopyRunGuard(r); err != nil {
 			return err
 		}
-		// A handler that reads a body confirms the client after it.
+		// A handler that reads a body waits for the FIN after it.
 		if r.ContentLength == 0 || r.Method == "DELETE" || r.hasCopySource() {
-			if err := r.confirmClient(); err != nil {
-				return err
-			}
+			r.waitForLateFIN()
 		}
 		// The store checks the client again before each commit, which suffices for the frequent operations.
 		if !r.operation.isFrequent && r.isAbandoned() {

@@ -66,6 +66,13 @@ func (c *cluster) drawRequest() (r *clientRequest) {
 		r.disconnectsAt = c.now + c.drawScale(time.Millisecond, 4*time.Second)
 		// These take no random number, which would change the schedule of every seed.
 		r.losesFIN, r.probeDelay = r.disconnectsAt%2 == 0, r.disconnectsAt%(100*time.Millisecond)
+		if r.disconnectsAt%3 == 0 {
+			r.receivedVersion = r.key.committed.ID
+		}
+		// Only a condition that also holds for a later version lets an abandoned change replace that.
+		if expected := r.condition; expected != nil && r.losesFIN && r.procedure == nil {
+			expected.matchesAny = expected.data != 0 && expected.tags == 0
+		}
 	}
 	return r
 }

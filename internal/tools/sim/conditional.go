@@ -112,6 +112,9 @@ func (r *clientRequest) observeConditionalSend(m *message) bool {
 		c.counters.addIf(consensus.Proposal != nil, "conditional: proposed another's change")
 		c.counters.addIf(consensus.Proposal == nil, "conditional: withdrew its proposal")
 	default:
+		if consensus.Proposal.State.ID != r.sentID {
+			r.checkProposedBase(consensus.Proposal)
+		}
 		step, r.isCommitSent, r.sentID = stepAccept, true, consensus.Proposal.State.ID
 		r.version = r.sentID.Version
 	}

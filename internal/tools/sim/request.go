@@ -94,8 +94,9 @@ type clientRequest struct {
 	// losesFIN hides that from the proxy, unless it probes the client. probeDelay is the round trip of a probe.
 	losesFIN   bool
 	probeDelay time.Duration
-	// followsResponse says that a response on its connection proves that the client waited at the start of the request.
-	followsResponse bool
+	// probeCount counts the probes, and receivedVersion is that of an earlier response on the client's connection.
+	probeCount      int
+	receivedVersion protocol.VersionID
 	// isProbePending is set if the last call of PollProbe returned false.
 	isProbePending bool
 	// interruption, if set, stops the proxy in the middle of a commit.

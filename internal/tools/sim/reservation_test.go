@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 func reservationsTo(slots protocol.SlotSet) matcher {
@@ -111,32 +109,6 @@ func TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut(t *testing.T) {
 	})
 }
 
-// leaveAfterRecentProof begins a change directly after a response on its connection. Its client then leaves and loses its
-// FIN, and a change of laterKind succeeds. The result is that change, once the first has ended.
-func (s *script) leaveAfterRecentProof(begin func() *clientRequest, laterKind requestKind) *clientRequest {
-	firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
-	abandoned := begin()
-	abandoned.disconnectsAt, abandoned.losesFIN, abandoned.followsResponse = s.now, true, true
-	later := s.change(1, laterKind)
-	firstRequests.release()
-	s.wait(timing.Deadline)
-	return later
-}
-
-//mutation:requires the probe of a client follows the reservation
-func TestChangeWithARecentProofReplacesNoLaterPut(t *testing.T) {
-	runAtBothVersions(t, func(s *script, kind requestKind) {
-		s.requireData(s.leaveAfterRecentProof(func() *clientRequest { return s.begin(0, kind) }, requestPut))
-	})
-}
-
-func TestKnownIssueCreateWithARecentProofUndoesLaterDelete(t *testing.T) {
-	runScript(t, func(s *script) {
-		later := s.leaveAfterRecentProof(func() *clientRequest { return s.beginIf(0, requestPut, nil) }, requestDelete)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, later.version, s.key.committed) })
-	})
-}
-
 //mutation:requires a change waits for the probe of its client
 func TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete(t *testing.T) {
 	runScript(t, func(s *script) {
@@ -167,18 +139,6 @@ func TestChangeWaitsForDistantClient(t *testing.T) {
 			require.Greater(s.t, change.ended-change.started, change.probeDelay)
 		})
 	}
-}
-
-// The client of the first change leaves while that waits for the servers. Its FIN is lost, and a load balancer answers the probe.
-func TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut(t *testing.T) {
-	runAtBothVersions(t, func(s *script, kind requestKind) {
-		firstRequests := s.hold(s.via(0, landsTo(allSlots)), s.via(0, requestsTo(protocol.RequestRead, allSlots)))
-		s.begin(0, kind)
-		later := s.change(1, requestPut)
-		firstRequests.release()
-		s.wait(timing.Deadline)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, later.version, s.key.committed) })
-	})
 }
 
 // Repair may remove such a marker, and a restored disk may then bring it back.

@@ -43,19 +43,6 @@ func (r *clientRequest) getOrigin() protocol.Origin {
 	return origin
 }
 
-// IsDisconnected implements protocol.Client.
-func (r *clientRequest) IsDisconnected() bool { return !r.losesFIN && r.hasLeftBy(r.cluster.now) }
-
-// PollProbe implements protocol.ProbedClient.
-func (r *clientRequest) PollProbe(startTime *time.Duration, maxProofAge time.Duration) (isAnswered bool) {
-	if *startTime == 0 {
-		*startTime = r.cluster.now
-	}
-	hasProof := r.followsResponse && *startTime-r.started < maxProofAge
-	r.isProbePending = r.losesFIN && !hasProof && (r.hasLeftBy(*startTime) || r.cluster.now < *startTime+r.probeDelay)
-	return !r.isProbePending
-}
-
 func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
 	return r.disconnectsAt != 0 && instant >= r.disconnectsAt
 }

@@ -29,8 +29,8 @@ type connection struct {
 	// idleDeadline is an uptime. It is valid while isIdle is true.
 	idleDeadline atomic.Int64
 	socket       socket
-	// proofTime, if not 0, is the latest uptime at which the client is known to have had the connection open.
-	proofTime time.Duration
+	// receivedVersion is the result of Exchange.GetReceivedVersion.
+	receivedVersion [16]byte
 
 	isClosed                atomic.Bool
 	idleTimer               *time.Timer

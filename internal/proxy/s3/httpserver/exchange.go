@@ -65,6 +65,9 @@ type Exchange struct {
 	// unsentLength is the part of the declared body that was not written. Unless it is 0 when the
 	// handler returns, the connection is aborted.
 	unsentLength int64
+	// sentVersion is the argument of RecordVersion, and isStatusPromised is set by PromiseStatusOK.
+	sentVersion      [16]byte
+	isStatusPromised bool
 }
 
 // IsDisconnected reports whether the client has closed or reset the connection. TCP does not tell that

@@ -1,53 +1,63 @@
 package httpserver
 
-import "time"
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+)
 
-// After a network outage, a kernel retransmits the request of a client that has long closed the connection, and its FIN
-// follows only a round trip later. A request is no older than the previous response on its connection. Any other request
-// needs a probe: the first bytes of the response, which the kernel of a closed socket answers with a reset.
+// The network can lose the FIN of a client, and after an outage a kernel retransmits the request of a client that has long
+// closed the connection. Only a round trip shows that a client still waits. A probe therefore sends the next bytes of the
+// response, which the kernel of an open socket acknowledges, and that of a closed one answers with a reset.
 
 const (
-	// maxProofAge is the time for which a response or an acknowledged probe satisfies ConfirmClient.
-	maxProofAge = 250 * time.Millisecond
-	// statusLinePrefix starts every response.
+	// statusLinePrefix starts every response, so its bytes can be sent before the status is known.
 	statusLinePrefix = "HTTP/1.1 "
 	interimResponse  = statusLinePrefix + "100 Continue\r\n\r\n"
+	// promisedPrefix starts a response after PromiseStatusOK. Any number of spaces can follow it in the reason phrase.
+	promisedPrefix = statusLinePrefix + "200 "
+	// maxPromisedPrefixLength has room for 1,200 probes, and keeps the head within the 4 KiB that nginx accepts by default.
+	maxPromisedPrefixLength = 2400
 	// maxBytesBeforeProbe unacknowledged bytes, such as an interim response, leave room for a probe in the smallest send buffer.
 	maxBytesBeforeProbe = 512
 	// probeSegmentCount segments get an acknowledgement at once. That of a single one is delayed by 40 ms or more.
-	probeSegmentCount                          = 2
-	minProbePollInterval, maxProbePollInterval = 50 * time.Microsecond, 20 * time.Millisecond
+	probeSegmentCount = 2
 )
 
-// ConfirmClient reports whether the client had the connection open within the last maxProofAge. It may wait for a round
-// trip, or for the stall timeout. The handler must not read the request body afterwards.
-func (e *Exchange) ConfirmClient() bool {
-	w := e.worker
-	if e.HasProof(new(time.Duration), maxProofAge) {
-		return true
-	} else if !e.sendProbe() || !w.socket.waitForAcknowledgement() {
-		return false
-	}
-	w.recordProbeAnswer()
-	return true
-}
+var errStatusPromised = errors.New("the probes of the client have already sent the status 200")
 
-// HasProof reports whether the client had the connection open within maxAge before the uptime *startTime, or later.
+// HasProof reports whether the client has answered a probe that was sent at the uptime *startTime or later.
 // It first replaces a *startTime of 0 by the present uptime.
-func (e *Exchange) HasProof(startTime *time.Duration, maxAge time.Duration) bool {
+func (e *Exchange) HasProof(startTime *time.Duration) bool {
 	if *startTime == 0 {
 		*startTime = getUptime()
 	}
-	return e.worker.proofTime != 0 && *startTime-e.worker.proofTime <= maxAge
+	return e.worker.proofTime >= *startTime
 }
+
+// RecordVersion notes that the response shows the version id of an object.
+func (e *Exchange) RecordVersion(id [16]byte) { e.sentVersion = id }
+
+// GetReceivedVersion returns the argument of RecordVersion for an earlier response that the client had received before
+// it sent this request, or zero.
+func (e *Exchange) GetReceivedVersion() [16]byte { return e.worker.receivedVersion }
+
+// PromiseStatusOK lets the probes continue beyond the status code, for a response that cannot have chunks. Once they
+// have, a response with another status aborts the connection.
+func (e *Exchange) PromiseStatusOK() { e.isStatusPromised = true }
 
 // CanProbe reports whether the response has bytes left for PollProbe, or needs none because a probe is outstanding.
 func (e *Exchange) CanProbe() bool {
-	return e.Status != 0 || e.worker.probeTime != 0 || e.worker.sentPrefixLength+probeSegmentCount <= len(statusLinePrefix)
+	maxLength := len(statusLinePrefix)
+	if e.isStatusPromised {
+		maxLength = maxPromisedPrefixLength
+	}
+	return e.Status != 0 || e.worker.probeTime != 0 || e.worker.sentPrefixLength+probeSegmentCount <= maxLength
 }
 
 // PollProbe records the answer to the outstanding probe, or sends one if there is none. It does not block, because it
-// writes only to a nearly empty send buffer. The handler must not read the request body afterwards.
+// writes only to a nearly empty send buffer. It requires CanProbe, and the handler must not read the request body afterwards.
 func (e *Exchange) PollProbe() {
 	w := e.worker
 	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsDisconnected() {
@@ -56,14 +66,12 @@ func (e *Exchange) PollProbe() {
 		e.sendProbe()
 	} else if w.socket.writtenBytes-int64(count) > w.probeOffset {
 		// After an odd number of earlier segments, the acknowledgement of the last one is delayed.
-		w.recordProbeAnswer()
+		// The proof is dated at the probe, because a closed socket still acknowledges what it had received before.
+		w.proofTime, w.probeTime = w.probeTime, 0
 	}
 }
 
-// recordProbeAnswer dates the proof at the probe, because a closed socket still acknowledges what it had received before.
-func (w *worker) recordProbeAnswer() { w.proofTime, w.probeTime = w.probeTime, 0 }
-
-func (e *Exchange) sendProbe() (isSent bool) {
+func (e *Exchange) sendProbe() {
 	w, now := e.worker, getUptime()
 	w.probeOffset = w.socket.writtenBytes
 	if w.body.isConsumed() {
@@ -71,11 +79,10 @@ func (e *Exchange) sendProbe() (isSent bool) {
 	}
 	for range probeSegmentCount {
 		if !e.sendProbeSegment() {
-			return false
+			return
 		}
 	}
 	w.probeTime = now
-	return true
 }
 
 func (e *Exchange) sendProbeSegment() bool {
@@ -84,11 +91,23 @@ func (e *Exchange) sendProbeSegment() bool {
 		e.SendChunk(e.Status, []byte(" "))
 		return e.IsSendingChunks()
 	}
-	if w.sentPrefixLength == len(statusLinePrefix) {
-		return false
-	}
+	next := promisedPrefix[min(w.sentPrefixLength, len(promisedPrefix)-1)]
 	w.sentPrefixLength++
-	return w.writeBody([]byte(statusLinePrefix[w.sentPrefixLength-1:w.sentPrefixLength])) == nil
+	return w.writeBody([]byte{next}) == nil
+}
+
+// appendStatusLine appends the part of the status line that the probes have not sent.
+func (w *worker) appendStatusLine(head []byte, status int) ([]byte, error) {
+	switch {
+	case w.sentPrefixLength <= len(statusLinePrefix):
+		head = append(head, statusLinePrefix[w.sentPrefixLength:]...)
+		head = append(strconv.AppendInt(head, int64(status), 10), ' ')
+	case status == http.StatusOK:
+		head = append(head, promisedPrefix[min(w.sentPrefixLength, len(promisedPrefix)):]...)
+	default:
+		return head, errStatusPromised
+	}
+	return append(append(head, http.StatusText(status)...), "\r\n"...), nil
 }
 
 // SendInterim sends 100 Continue, after which the probes have a new status line. It requires HTTP/1.1 and a Status of 0.
@@ -97,21 +116,4 @@ func (e *Exchange) SendInterim() (isSent bool) {
 	unsent := interimResponse[w.sentPrefixLength:]
 	w.sentPrefixLength = 0
 	return w.writeBody([]byte(unsent)) == nil
-}
-
-// waitForAcknowledgement polls, because the kernel has no event for it.
-func (s *socket) waitForAcknowledgement() bool {
-	start := getUptime()
-	s.waitStart.Store(int64(start))
-	defer s.waitStart.Store(0)
-	for interval := minProbePollInterval; ; interval = min(2*interval, maxProbePollInterval) {
-		isLate := getUptime()-start > s.stallTimeout
-		count, err := s.transport.CountUnacknowledged()
-		if err != nil || s.transport.IsClosedByPeer() || count > 0 && isLate {
-			return false
-		} else if count == 0 {
-			return true
-		}
-		time.Sleep(interval)
-	}
 }

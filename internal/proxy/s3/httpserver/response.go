@@ -16,9 +16,11 @@ const maxOwnHeadLength = 192
 
 // writeHead writes the status line, the headers and the start of the body together.
 func (w *worker) writeHead(status int, headerLines []byte, contentLength int64, body []byte) error {
-	w.responseTime = getUptime()
-	head := strconv.AppendInt(append(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], statusLinePrefix[w.sentPrefixLength:]...), int64(status), 10)
-	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	head, err := w.appendStatusLine(buffer.Get(maxOwnHeadLength + len(headerLines))[:0], status)
+	if err != nil {
+		buffer.Put(head)
+		return err
+	}
 	head = append(append(head, getDateLine()...), headerLines...)
 	if contentLength == chunkedLength {
 		head = append(head, "Transfer-Encoding: chunked\r\n"...)

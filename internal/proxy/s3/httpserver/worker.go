@@ -18,14 +18,14 @@ type worker struct {
 	keepAlive bool
 	isHTTP11  bool
 	input     input
-	// sentPrefixLength bytes of statusLinePrefix have been sent as probes.
+	// sentPrefixLength bytes of the status line have been sent as probes.
 	sentPrefixLength int
 	// probeTime, if not 0, is the uptime before a probe whose answer has yet to be recorded.
 	probeTime time.Duration
 	// probeOffset is socket.writtenBytes before that probe.
 	probeOffset int64
-	// responseTime is the uptime before the head of the latest response was written.
-	responseTime time.Duration
+	// proofTime, if not 0, is the probeTime of the latest probe that the client has answered.
+	proofTime time.Duration
 	// head backs the strings of exchange.
 	head         []byte
 	hasLargeHead bool
@@ -70,7 +70,7 @@ func (w *worker) serveRequests() (isWatched bool) {
 // serveRequest reports whether the connection is at the start of the next request.
 func (w *worker) serveRequest() bool {
 	defer w.releaseLargeHead()
-	w.sentPrefixLength, w.probeTime = 0, 0
+	w.sentPrefixLength, w.probeTime, w.proofTime = 0, 0, 0
 	w.socket.waitStart.Store(0)
 	w.socket.limitTotalRead(w.getHeadTimeout())
 	if err := w.readHead(); err != nil {
@@ -87,8 +87,9 @@ func (w *worker) serveRequest() bool {
 	}
 	if w.keepAlive {
 		err := w.body.discardRemainder()
-		if w.proofTime = w.responseTime; w.input.hasData() {
-			w.proofTime = 0 // A pipelined request may be older than the response.
+		// A pipelined request was sent before the response arrived.
+		if w.exchange.sentVersion != [16]byte{} && !w.input.hasData() {
+			w.receivedVersion = w.exchange.sentVersion
 		}
 		return err == nil
 	}
