@@ -15,10 +15,13 @@ const (
 	startDelayHeader = "X-Ecstore-Start-Delay"
 )
 
-// openCopyRuns fails below version 4, where an older proxy would ignore the token of a write.
+// openCopyRuns fails below version 4, where an older proxy would ignore the token of a write. Its error is the one that
+// such a proxy gives to a registration, after which a run continues without a token.
 func (s *Server) openCopyRuns(r *request) (copyrun.Registry, error) {
-	err := s.config.Store.GetClusterVersion().Require(format.Version4, "a copy run")
-	return copyrun.NewRegistry(s.config.Store, r.bucketName), err
+	if err := s.config.Store.GetClusterVersion().Require(format.Version4, "a copy run"); err != nil {
+		return copyrun.Registry{}, s3err.NotImplemented.Errorf("%v", err)
+	}
+	return copyrun.NewRegistry(s.config.Store, r.bucketName), nil
 }
 
 func (s *Server) startCopyRun(r *request) error {
