@@ -34,3 +34,11 @@ the data, and the simulator checks that in every seed. [The attempts](bugs/updat
 **Argument.** Five slow and five right clocks send the same readings as five right and five fast ones, and expiry and repair have no other clock.
 
 **Check.** It holds, and the slow time only delays expiry. [The bug's file](bugs/five-clocks-date-expiry-and-repair.md) goes through every use of that time.
+
+## A client leaves behind a load balancer
+
+**Argument.** A client whose FIN is lost and a client that waits deliver the same bytes to the balancer, and the balancer acknowledges every probe itself.
+The waiting client must be served.
+
+**Check.** It holds, unless the balancer probes its own client before it forwards the acknowledgement, which no HTTP balancer does. The check was made by the author of
+[the probes' present design](one-probe.md) (a model), who had not written the argument. `TestChangeWhoseLoadBalancerMissesTheDisconnectionFollowsALaterPut` pins the limit.

@@ -12,11 +12,14 @@ import (
 )
 
 // clientLostAtProbe disconnects at its first probe, which follows the reservation of an unconditional change.
-type clientLostAtProbe struct{ isProbed bool }
+type clientLostAtProbe struct {
+	constantClient
+	isProbed bool
+}
 
 func (c *clientLostAtProbe) IsDisconnected() bool { return c.isProbed }
 
-func (c *clientLostAtProbe) PollProbe(*time.Duration, time.Duration) bool {
+func (c *clientLostAtProbe) PollProbe(*time.Duration) bool {
 	c.isProbed = true
 	return false
 }

@@ -23,14 +23,8 @@ No PUT took 250 ms. On a saturated machine the results varied too much to show t
 | The fix | 16,156, 16,081, 16,201 | 377, 343, 330 |
 | A probe in every change | 15,610, 15,820, 16,041 | 429, 431, 401 |
 
-**What remains** after [a later fix](recent-proof-hides-a-departure.md), which probes in every unconditional change:
-
-| Case | Why |
-|---|---|
-| Behind a load balancer | The balancer acknowledges the probe. The proxy receives the same bytes as for a client that waits, whose change it must commit |
-| The client of a conditional change leaves and the later write begins, both within 250 ms of a proof, and the condition holds for that write | A probe in every ballot was built, and [made contended changes fail](recent-proof-hides-a-departure.md) |
-| A fifth probe of a conditional change; or of a copy, completion or DeleteObjects without heartbeats, as over HTTP/1.0 | They need that many without a fault, so a refusal would fail ordinary requests. More bytes from an interim response were tried, and nginx then hung |
-| An unconditional change below cluster version 3 | It has no reservation, and gets only the first probe |
+**What remained.** [A later fix](recent-proof-hides-a-departure.md) probes in every unconditional change, and [another](../one-probe.md) closed the gap of conditional changes and ended
+the skipping of a fifth probe. Behind a load balancer the limit is [unavoidable](../stated-limits.md#a-client-leaves-behind-a-load-balancer).
 
 **Tests.** `TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut`, `TestCreateOfClientWhoseFINIsLostUndoesNoLaterDelete`, `TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted`,
-and the seeds with reservations, in which half of the clients that leave lose their FIN. `TestKnownIssueChangeOfClientThatLeftUnseenReplacesLaterPut` is the expected failure for a probe that is answered by a load balancer.
+and the seeds, in which half of the clients that leave lose their FIN.

@@ -34,7 +34,7 @@ These are runs of 10 s on one key, on `ecstore dev` with delayed packets. The ma
 | 8 local ones beside 4 PUTs at 200 ms | 283 / 0 | 98 / 0 | |
 | 48 to 96 local ones beside 4 to 8 such PUTs, sum of 5 runs | 488 / 393 | 480 / 388 | |
 
-A conditional change therefore keeps its 250 ms.
+A conditional change therefore kept its 250 ms. [A later design](../one-probe.md) removed them, and the first probe and the two exceptions with them.
 
-**Tests.** `TestChangeWithARecentProofReplacesNoLaterPut`, `TestUnconditionalChangeIsRefusedWithoutAFifthProbe`, `TestBucketChangeWhoseFINIsLostUndoesNoLaterOne`,
+**Tests.** `TestChangeOfClientWhoseFINIsLostReplacesNoLaterPut`, `TestNoChangeSkipsItsFifthProbe`, `TestBucketChangeWhoseFINIsLostUndoesNoLaterOne`,
 `TestUnreachableClientsDelayASharedChangeOnlyOnce`, `TestProbeAfterAnInterimResponseNeedsNoDelayedAcknowledgement`.

@@ -21,6 +21,6 @@ against 5 of 5 without the header. Cost: those 100 ms.
 | An unsolicited `100 Continue` | Not every client or load balancer expects one |
 | Acknowledging at once and waiting for a FIN | The absence of a FIN proves nothing if the network fails again |
 
-**What remains.** Behind a load balancer, a FIN that takes over 100 ms. A client that leaves after the probe needs [a second one](client-leaves-unseen.md).
+**What remains.** Behind a load balancer, a FIN that takes over 100 ms. A client that leaves after the probe needs [a second one](client-leaves-unseen.md), which has since [replaced the first](../one-probe.md).
 
 **Test.** `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`, `TestChangeOfAnUnconfirmedClientWaitsForItsFIN`, `TestHAProxyMarksChangesOnIdleConnections`.

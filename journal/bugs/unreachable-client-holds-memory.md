@@ -10,4 +10,5 @@
 
 **Cost.** An upload that then waits for memory is probed again only before its marker, within the deadline. A client that disappears between the two probes holds memory until the second ends.
 
-**Tests.** `TestUploadProbesItsClientWithinTheLastRead`, `TestLargeDocumentProbesItsClientBeforeItTakesMemory`.
+**Since then.** The probe after the last input [has been removed](../one-probe.md), with its two tests. An unreachable client now holds memory only until the deadline of its change, which is 5 s.
+The wait for the trailer is still a part of the last read.
