@@ -42,32 +42,24 @@ func (p *clientProbe) pollClient(client Client) (isAnswered bool) {
 
 func (p *clientProbe) isPending() bool { return p.pollInterval != 0 }
 
-// baseProof says that the client of a conditional change still waited when base existed.
-type baseProof struct {
-	base        Version
-	isConfirmed bool
-}
-
 // pollBaseProof reports whether c may propose a successor of its base. If not, the next call is due after the
 // pollInterval of its probe.
 //
 // A successor replaces only its base, so it undoes no write that began after the client left if the client still waited
-// when the base existed. That proof holds for every ballot on the same base. A further probe is needed only if the
-// condition also holds for another version. A change of an upload's record replaces no version, and needs no proof.
+// when the base existed. Later ballots repeat the same proposal without a probe. Another is needed only if the condition
+// also holds for a newer base. A change of an upload's record replaces no version, and needs no proof.
 func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
 	client, base := c.write.origin.Client, c.base.ID.Version
-	if client == nil || !c.writesVersion() {
+	if client == nil || !c.writesVersion() || c.ownBallot != (Ballot{}) && mutation.IsDisabled("the proof of a client holds for one base") {
 		return true
 	}
-	proof := &c.baseProof
-	if proof.base != base && !mutation.IsDisabled("the proof of a client holds for one base") {
-		*proof, c.write.probe = baseProof{base: base}, clientProbe{}
+	if c.probedBase != base {
+		c.probedBase, c.write.probe = base, clientProbe{}
 	}
-	if !proof.isConfirmed || mutation.IsDisabled("the proof of a client outlasts a ballot") {
-		hasReceivedBase := !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe")
-		proof.isConfirmed = hasReceivedBase || c.write.probe.pollClient(client)
+	if !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe") {
+		return true
 	}
-	return proof.isConfirmed
+	return c.write.probe.pollClient(client)
 }
 
 // ClientChecker is an Operation that may call Client.IsDisconnected.

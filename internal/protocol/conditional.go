@@ -61,7 +61,8 @@ type ConditionalChange struct {
 	fenceWait     fenceWait
 	guardWait     guardWait
 
-	baseProof baseProof
+	// probedBase is the base whose read has preceded the outstanding probe of the client.
+	probedBase Version
 
 	backoff, remainingWait, pollInterval time.Duration
 }

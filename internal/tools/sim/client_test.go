@@ -69,8 +69,6 @@ func TestSwapOfAReceivedVersionNeedsNoProbe(t *testing.T) {
 }
 
 // A change whose client has left outbids the ballot that waits for the probe, and proposes nothing.
-//
-//mutation:requires the proof of a client outlasts a ballot
 func TestOutbidChangeKeepsTheProofForItsBase(t *testing.T) {
 	runScript(t, func(s *script) {
 		swap := s.beginConditionalPut(condition{data: s.v1.id}, 500*time.Millisecond, protocol.VersionID{})
