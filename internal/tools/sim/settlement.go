@@ -58,14 +58,17 @@ func (r *clientRequest) findUnsettledReason() string {
 }
 
 // findPromisingVoters returns the slots that have answered the last prepare of r as voters. It includes a slot whose
-// reply r could have awaited.
+// reply r could have awaited. Only the latest call of a slot counts, because a proposer repeats a prepare whose reply
+// may be from an earlier boot.
 func (r *clientRequest) findPromisingVoters() (voters protocol.SlotSet) {
 	var promise *protocol.Ballot
+	var examined protocol.SlotSet
 	for _, call := range slices.Backward(r.driver.calls) {
 		ballot := call.request.Consensus
-		if call.request.Kind != protocol.RequestBallot || ballot.Accepted == ballot.Promise || call.isRerouted {
+		if call.request.Kind != protocol.RequestBallot || ballot.Accepted == ballot.Promise || call.isRerouted || examined.Contains(call.slot) {
 			continue
 		}
+		examined.Add(call.slot)
 		if promise == nil {
 			promise = &ballot.Promise
 		}
