@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/usage"
 	"ecstore/internal/storage/engine"
@@ -54,6 +55,11 @@ func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
 		defer client.Close()
 		require.Len(t, storeDirectories, len(client.GetMap().Nodes))
 		cached, err := client.GetBucket(t.Context(), bucket)
+		if !client.GetMap().ClusterVersion.IsOperational() {
+			// The cache is intact, since the client has started from it, but it answers nothing before the upgrade.
+			require.ErrorIs(t, err, format.ErrUpgradePending)
+			return
+		}
 		require.NoError(t, err)
 		require.Equal(t, readJSON[manifest](t, filepath.Join(directory, manifestFileName)).Policy, cached.Policy)
 	})
@@ -74,9 +80,11 @@ func requireIntactStore(t *testing.T, directory string) {
 
 func TestClusterServesEveryObject(t *testing.T) {
 	runOnEachArchive(t, func(t *testing.T, path string) {
-		cluster := startArchivedCluster(t, path)
+		cluster := devclustertest.Start(t, configureArchivedCluster(t, path))
 		expected, client := readJSON[manifest](t, filepath.Join(cluster.Directory, manifestFileName)), cluster.NewS3Client(0)
 		cluster.RunCommand("repair", "status", "--wait")
+		waitForLatestVersion(t, cluster)
+		requireLatestStoreFormat(t, cluster)
 		requireObjects(t, client, &expected)
 		requireMirror(t, cluster, &expected)
 		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
@@ -102,8 +110,14 @@ func TestClusterServesEveryObject(t *testing.T) {
 	})
 }
 
-func startArchivedCluster(t *testing.T, path string) *devclustertest.Cluster {
-	return devclustertest.Start(t, devclustertest.Options{
+func waitForLatestVersion(t *testing.T, cluster *devclustertest.Cluster) {
+	client := connectControl(t, cluster)
+	defer client.Close()
+	cluster.WaitUntil("the cluster has the latest version", func() bool { return client.GetMap().ClusterVersion == format.Latest })
+}
+
+func configureArchivedCluster(t *testing.T, path string) devclustertest.Options {
+	return devclustertest.Options{
 		Arguments: []string{"--proxy-cache-size", "0"},
 		PrepareDirectory: func(directory string, basePort int) {
 			extractArchive(t, path, directory)
@@ -113,7 +127,7 @@ func startArchivedCluster(t *testing.T, path string) *devclustertest.Cluster {
 				return formatLoopbackAddress(port), formatLoopbackAddress(port + 1)
 			})
 		},
-	})
+	}
 }
 
 // requireUsage expects the objects of the manifest on top of total. It waits for the upgrade, and for the deletion of parts.

@@ -5,13 +5,8 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
-	"io/fs"
-	"maps"
 	"net/http"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,60 +22,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/control"
 	"ecstore/internal/protocol"
 	"ecstore/internal/tools/bench"
 	"ecstore/internal/tools/bench/report"
 	"ecstore/internal/tools/bench/workload"
 	"ecstore/internal/tools/clusterfile"
-	"ecstore/internal/tools/devcluster"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
-const (
-	waitTimeout  = 2 * time.Minute
-	pollInterval = 100 * time.Millisecond
-)
-
-// releaseCommits has the commit of each released cluster version.
-var releaseCommits = map[format.Version]string{
-	format.Version1: "47b30e3d7c3eac551a52a2ca3efe6c4a2e60fa5a",
-	format.Version2: "ebf5e02511716bcdc170e38c3badbf9e67404392",
-}
-
-func runOnEachRelease(t *testing.T, test func(t *testing.T, version format.Version)) {
-	t.Parallel()
-	for version := range releaseCommits {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { test(t, version) })
-	}
-}
-
-var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which waits about 90 s for servers to catch up")
-
-// upgrade is a running cluster of the release, and the history of all load on it.
-type upgrade struct {
-	*devclustertest.Cluster
-	t           *testing.T
-	release     string
-	version     format.Version
-	operator    *control.Operator
-	historyPath string
-}
-
-func startUpgrade(t *testing.T, version format.Version, nodeCount int, arguments ...string) *upgrade {
-	t.Parallel()
-	u := &upgrade{t: t, release: devclustertest.BuildCommit(t, releaseCommits[version]), version: version, historyPath: filepath.Join(t.TempDir(), "history")}
-	u.Cluster = devclustertest.Start(t, devclustertest.Options{Binary: u.release, NodeCount: nodeCount, Arguments: append(arguments, "--partitions", "8")})
-	config, err := devcluster.ReadConfig(u.Directory)
-	require.NoError(t, err)
-	u.operator, err = control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, u.Directory).NewClientTLSConfig()})
-	require.NoError(t, err)
-	t.Cleanup(func() { u.operator.Close() })
-	preload := u.configureLoad(0, 0)
-	preload.ResumeHistoryPath = ""
-	u.requirePassingRun(preload)
-	return u
-}
+var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which takes about 4 minutes")
 
 // configureLoad describes GETs, overwrites, tag updates and deletes of shared keys, which continue the history.
 func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) bench.Config {
@@ -92,11 +42,10 @@ func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) ben
 	tiles, err := workload.Lookup("tiles")
 	require.NoError(u.t, err)
 	tiles.KeyCount, tiles.Mix.Delete, tiles.Mix.Head, tiles.Sizes.Sigma, tiles.Sizes.Max = 100, 1, 4, 2, 1<<20
-	if u.version >= format.Version2 {
-		tiles.Mix.PutIf, tiles.Mix.DeleteIf = 4, 1
-	}
+	tiles.Mix.PutIf, tiles.Mix.DeleteIf = 4, 1
 	config.Cluster, config.Workload, config.Rate, config.Warmup, config.Duration = &cluster, tiles, 150, 0, duration
-	config.ResumeHistoryPath, config.SaveHistoryPath = u.historyPath, u.historyPath
+	config.SaveHistoryPath = filepath.Join(u.Directory, "history")
+	config.ResumeHistoryPath = config.SaveHistoryPath
 	return config
 }
 
@@ -143,162 +92,74 @@ func (u *upgrade) runUnderLoad(proxyIndexes []int, step func()) {
 	u.t.Logf("%d correct answers", result.Load.AnswerCount)
 }
 
-// restartWith stops processes as systemd does, and starts binary in their place.
-func (u *upgrade) restartWith(binary string, names ...string) {
-	u.Terminate(names...)
-	for _, name := range names {
-		u.GetProcess(name).Argv[0] = binary
-	}
-	u.Restart(names...)
-}
-
-func (u *upgrade) runBinary(binary string, arguments ...string) (output string, _ error) {
-	content, err := exec.CommandContext(u.t.Context(), binary, append(arguments, "--dir", u.Directory)...).CombinedOutput()
-	return string(content), err
-}
-
-// repeatCommand runs a command of this checkout until it succeeds.
-func (u *upgrade) repeatCommand(arguments ...string) {
-	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
-		output, err := u.runBinary(devclustertest.BuildBinary(u.t), arguments...)
-		require.NoError(t, err, output)
-	}, waitTimeout, pollInterval)
-}
-
-func formatServerNames(first, count int) (names []string) {
-	for index := range count {
-		names = append(names, fmt.Sprint("storage-", first+index))
-	}
-	return names
-}
-
 // restartServers follows the documented procedure.
 func (u *upgrade) restartServers(binary string, first, count int) {
 	for batch := range slices.Chunk(formatServerNames(first, count), protocol.ToleratedLossCount) {
-		u.repeatCommand(append([]string{"node", "ok-to-stop"}, batch...)...)
+		u.repeatCommand(u.current, append([]string{"node", "ok-to-stop"}, batch...)...)
 		u.restartWith(binary, batch...)
 	}
-}
-
-// rollBackServers starts the release on the same stores. That of version 1 must refuse the converted stores, and gets empty ones.
-func (u *upgrade) rollBackServers(names ...string) {
-	if u.version >= format.Version2 {
-		u.repeatCommand(append([]string{"node", "ok-to-stop"}, names...)...)
-		u.restartWith(u.release, names...)
-		for _, name := range names {
-			require.NoDirExists(u.t, filepath.Join(u.GetProcess(name).DataDirectory, "store", "index.damaged"))
-		}
-		return
-	}
-	u.repeatCommand(append([]string{"node", "ok-to-stop"}, names...)...)
-	u.Terminate(names...)
-	for _, name := range names {
-		server := u.GetProcess(name)
-		server.Argv[0] = u.release
-		store := filepath.Join(server.DataDirectory, "store")
-		before := readDirectoryTree(u.t, store)
-		ctx, cancel := context.WithTimeout(u.t.Context(), waitTimeout)
-		output, err := exec.CommandContext(ctx, server.Argv[0], server.Argv[1:]...).CombinedOutput()
-		cancel()
-		require.Error(u.t, err)
-		require.Contains(u.t, string(output), "unknown store format")
-		require.True(u.t, maps.Equal(before, readDirectoryTree(u.t, store)), "the release changed store=%q", store)
-		require.NoError(u.t, os.RemoveAll(store))
-	}
-	u.Restart(names...)
-}
-
-func readDirectoryTree(t *testing.T, root string) map[string]string {
-	contents := make(map[string]string)
-	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, err := os.ReadFile(path)
-		contents[path] = string(content)
-		return err
-	}))
-	return contents
-}
-
-func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...string) {
-	u.t.Helper()
-	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
-		status, err := u.operator.ReadUpgradeStatus(u.t.Context())
-		require.NoError(t, err)
-		require.Equal(t, control.UpgradeStatus{ClusterVersion: version, RequiredVersion: version, AwaitedProcesses: awaitedProcesses}, status)
-	}, waitTimeout, pollInterval)
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if !*runsRollingUpgrade {
 		t.Skip("needs -rolling-upgrade")
 	}
-	runOnEachRelease(t, testRollingUpgrade)
-}
+	u := startRelease(t, format.Version3, devclustertest.Options{Arguments: []string{"--proxies", "3", "--controls", "3", "--partitions", "8"}})
+	preload := u.configureLoad(0, 0)
+	preload.ResumeHistoryPath = ""
+	u.requirePassingRun(preload)
+	_, err := u.NewS3Client(0).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(fenceBucket)})
+	require.NoError(t, err)
 
-func testRollingUpgrade(t *testing.T, version format.Version) {
-	u := startUpgrade(t, version, 14, "--proxies", "3", "--controls", "3")
-	current, forgotten := devclustertest.BuildBinary(t), u.GetProcess("proxy-2")
+	// The servers that have the release's fenced markers return with this build.
+	u.fenceFailedDelete(0, "resolved at version 3")
+	u.installBinary(u.current, hiddenServers...)
+	u.clearFaultFiles(hiddenServers...)
 	// A proxy that crashes after the installation is upgraded ahead of its turn.
-	u.restartWith(current, "proxy-0")
+	u.restartWith(u.current, "proxy-0")
+	u.Restart(hiddenServers...)
 	u.runUnderLoad([]int{0, 1, 2}, func() {
-		for index := range 3 {
-			u.restartWith(current, fmt.Sprint("control-", index))
+		for _, name := range u.listNames(clusterfile.RoleControl) {
+			u.restartWith(u.current, name)
 		}
-		u.restartServers(current, 0, 4)
-		require.Contains(t, u.RunCommand("status"), "server storage-4")
+		require.Contains(t, u.repeatCommand(u.current, "status"), "server storage-4")
 		u.shareBucket("from-new", 0, 1)
 		u.shareBucket("from-old", 1, 0)
-		u.rollBackServers(formatServerNames(2, 2)...)
-		u.restartServers(current, 2, 12)
+		u.restartServers(u.release, 2, 2)
+		u.restartServers(u.current, 2, 12)
 	})
 	u.runUnderLoad([]int{0, 2}, func() {
-		u.restartWith(current, "proxy-1")
-		u.waitForVersion(version, "a proxy")
-		if version == format.Version1 {
-			u.requireConditionsRefused(0, 1, 2)
-		}
+		u.restartWith(u.current, "proxy-1")
+		u.waitForVersion(format.Version3, "a proxy")
 	})
+	u.requireNoUnreadableElement()
+
+	// The last proxy of the release writes a fence, whose failed DELETE stays hidden until the version has risen.
+	u.RunCommand("repair", "status", "--wait")
+	u.fenceFailedDelete(2, "resolved at version 4")
 	u.runUnderLoad([]int{0, 1}, func() {
-		require.NoError(t, forgotten.SignalGroup(syscall.SIGSTOP))
+		u.SendSignal(syscall.SIGSTOP, "proxy-2")
 		u.waitForVersion(format.Latest)
-		require.NoError(t, forgotten.SignalGroup(syscall.SIGCONT))
+		u.revealServers()
+		u.SendSignal(syscall.SIGCONT, "proxy-2")
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		requests.Go(func() { u.assertProxyRefuses(2) })
-		u.restartServers(current, 0, 2)
+		u.restartServers(u.current, 0, 2)
 	})
-	u.requireConditionsHonored(0, 1)
-	u.requireSharedBucket("from-new", 0, 1)
-	u.requireSharedBucket("from-old", 0, 1)
-
+	u.Kill("proxy-2")
+	u.RunCommand("repair", "status", "--wait")
+	u.requireFencedDeletesLost(0, "resolved at version 3", "resolved at version 4")
+	requireLatestStoreFormat(t, u.Cluster)
 	for _, arguments := range [][]string{{"key", "create"}, {"repair", "throttle", "1MiB"}} {
 		output, err := u.runBinary(u.release, arguments...)
 		require.Error(t, err)
 		require.Contains(t, output, "install the current release")
 	}
-	for _, server := range u.FilterByRole(clusterfile.RoleStorage) {
-		content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
-		require.NoError(t, err)
-		require.Equal(t, "ecstore store format 4\n", string(content))
-	}
-}
 
-// requireConditionsRefused requires 501 from the proxies, of either release, for each kind of conditional change.
-func (u *upgrade) requireConditionsRefused(proxyIndexes ...int) {
-	ctx, bucket, key, anyETag := u.t.Context(), aws.String(u.configureLoad(0).Workload.Bucket), aws.String("conditional"), aws.String("*")
-	requireRefusal := func(_ any, err error) {
-		var response *smithyhttp.ResponseError
-		require.ErrorAs(u.t, err, &response)
-		require.Equal(u.t, http.StatusNotImplemented, response.HTTPStatusCode(), err)
-	}
-	for _, index := range proxyIndexes {
-		client := u.NewS3Client(index)
-		requireRefusal(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, IfNoneMatch: anyETag}))
-		requireRefusal(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, IfMatch: anyETag}))
-		requireRefusal(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key, IfMatch: anyETag}))
-	}
+	u.requireConditionsHonored(0, 1)
+	u.requireSharedBucket("from-new", 0, 1)
+	u.requireSharedBucket("from-old", 0, 1)
 }
 
 // requireConditionsHonored adds conditional changes to the history, which has versions and tombstones of the release.
@@ -378,30 +239,4 @@ func (u *upgrade) assertProxyRefuses(proxyIndex int) {
 	requests.Go(func() { assertRefusal(client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &dataset.Bucket})) })
 	requests.Go(func() { assertRefusal(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String("other")})) })
 	requests.Wait()
-}
-
-func TestServerThatFailsDuringTheUpgradeIsReplacedAfterIt(t *testing.T) {
-	const failed = "storage-14"
-	u := startUpgrade(t, format.Version1, 15, "--proxies", "2")
-	current := devclustertest.BuildBinary(t)
-	countSlots := func() int {
-		m, err := u.operator.ReadMap(t.Context())
-		require.NoError(t, err)
-		return m.CountSlots()[m.FindNode(failed).ID]
-	}
-	slotCount := countSlots()
-	require.Positive(t, slotCount)
-	u.restartWith(current, "proxy-1")
-	u.Kill(failed)
-	u.restartWith(current, append(formatServerNames(0, 14), "control-0")...)
-	u.waitForVersion(format.Version1, "server "+failed, "a proxy")
-	u.RunCommand("node", "replace", failed)
-	u.waitForVersion(format.Version1, "a proxy")
-	u.requireConditionsRefused(0, 1)
-	require.Never(t, func() bool { return countSlots() != slotCount }, 2*time.Second, pollInterval)
-
-	u.restartWith(current, "proxy-0")
-	u.waitForVersion(format.Latest)
-	require.Eventually(t, func() bool { return countSlots() == 0 }, waitTimeout, pollInterval)
-	u.requireConditionsHonored(0, 1)
 }

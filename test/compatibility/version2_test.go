@@ -95,7 +95,7 @@ func TestVersion2ArchiveHasCopiesAndBallots(t *testing.T) {
 
 // runReleasedServer runs storage-0 of an extracted archive until it logs expectedMessage, and requires that it changes no file under root.
 func runReleasedServer(t *testing.T, directory, root, expectedMessage string) {
-	release, before := devclustertest.BuildCommit(t, releaseCommits[format.Version1]), readDirectoryTree(t, root)
+	release, before := devclustertest.BuildCommit(t, releases[format.Version1].commit), readDirectoryTree(t, root)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, release, "storage", "--name", "storage-0", "--dir", filepath.Join(directory, "storage-0"),
