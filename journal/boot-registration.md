@@ -35,6 +35,9 @@ its acknowledgements. Only a resend can reach a later boot, and the earlier ackn
 - The rule now has a margin of 2 s, and exempts voters, which cannot have restarted within a deadline. It is safe for undetected suspensions of up to 3 s.
 - A registration that is older than the read voids only a reply whose uptime proves it earlier. Otherwise a second restart would cost every read of an unconfirmed state a write-back for an hour.
 
+At first every resend counted as possibly reaching a later boot. One lost connection in a ballot then repeated the whole round, and in seed 31223712 the repeated promises were lost and a conditional PUT was refused.
+A resend whose deadline names the same boot as the first request now voids nothing.
+
 Asking again exposed a gap in `Write`: it checked only the first reply of a restarted server for lost fragments, and seed 1311 had a fragment that was found damaged before the second.
 
 ## Cost

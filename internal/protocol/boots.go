@@ -32,6 +32,9 @@ type trackedSlot struct {
 	sentAt, askedAt replyIndex
 	// startedBy is a time by which the boot of clock is known to have begun.
 	startedBy replyIndex
+	// namedBoot is the boot in the Deadline of the latest change, and namedAt the time of the first request that had it.
+	namedAt   replyIndex
+	namedBoot BootID
 }
 
 // trackedRegistration is a Registration that source first reported at the time seenAt.
@@ -55,10 +58,19 @@ type BootTracker struct {
 	restarted SlotSet
 }
 
-// recordRequests precedes each request to slots whose reply can count.
+// recordRequests precedes the requests of a read to slots.
 func (t *BootTracker) recordRequests(slots SlotSet) {
 	for slot := range slots.All() {
 		t.slots[slot].sentAt = t.now
+	}
+}
+
+// recordChangeRequest follows the sending of request, whose Deadline the driver has set.
+func (t *BootTracker) recordChangeRequest(slot Slot, request *Request) {
+	s := &t.slots[slot]
+	s.sentAt = t.now
+	if s.namedBoot != request.Deadline.Boot {
+		s.namedBoot, s.namedAt = request.Deadline.Boot, t.now
 	}
 }
 
@@ -77,8 +89,11 @@ func (t *BootTracker) recordClock(slot Slot, clock Instant) (isNewBoot bool) {
 func (t *BootTracker) recordChangeReply(assignment *Assignment, slot Slot, reply *Reply) {
 	s := &t.slots[slot]
 	if t.recordClock(slot, reply.Clock) {
-		// A server executes only a request whose deadline names its boot, so the boot is older than the request.
+		// A server executes only a request whose deadline names its boot, so the boot is older than the first such request.
 		s.startedBy = s.askedAt
+		if s.namedBoot == reply.Clock.Boot && !mutation.IsDisabled("a resend to the same boot voids no acknowledgement") {
+			s.startedBy = s.namedAt
+		}
 		if reply.Clock.Uptime >= maxOperationAge || mutation.IsDisabled("a new boot stands for forgotten registrations") {
 			s.startedBy = 0
 		}

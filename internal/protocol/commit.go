@@ -83,7 +83,6 @@ func (c *committer) startRound() {
 }
 
 func (c *committer) sendCommits(slots SlotSet) {
-	c.holderBoots.recordRequests(slots)
 	if c.reservation != nil {
 		c.sendReservations(slots)
 		return
@@ -98,6 +97,7 @@ func (c *committer) sendCommits(slots SlotSet) {
 		}
 		if c.sendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)
+			c.holderBoots.recordChangeRequest(slot, request)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type Tag uint8
 
 // Sender is the network as an Operation sees it.
 type Sender interface {
-	// Send transmits request, which it must not retain, and must not call back into the Operation.
+	// Send sets the Deadline of request if it needs one, and transmits request, which it must not retain, and must not call back into the Operation.
 	// If it returns true, the driver later calls HandleReply or HandleError with the same slot and
 	// tag at most once, unless the request is one-way. It returns false if nothing was sent.
 	Send(slot Slot, tag Tag, request *Request) bool

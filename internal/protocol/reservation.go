@@ -141,6 +141,7 @@ func (c *committer) sendReservations(slots SlotSet) {
 	for slot := range slots.All() {
 		if c.sendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)
+			c.holderBoots.recordChangeRequest(slot, request)
 		}
 	}
 }

@@ -43,10 +43,10 @@ func (b *broadcast) IsFinished() bool { return b.done }
 
 // sendTo sends the prepared request.
 func (b *broadcast) sendTo(slots SlotSet) {
-	b.boots.recordRequests(slots)
 	for slot := range slots.All() {
 		if b.sendRequest(slot, tagFirst) {
 			b.pending.Add(slot)
+			b.boots.recordChangeRequest(slot, &b.request)
 		}
 	}
 }

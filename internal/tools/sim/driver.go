@@ -163,7 +163,8 @@ func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Re
 	s := c.getServer(d.getSourceNode(slot))
 	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now, sentUptime: d.owner.getUptime()}
 	if request.NeedsDeadline() {
-		call.request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
+		request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
+		call.request.Deadline = request.Deadline
 	}
 	if request.Kind == protocol.RequestLand {
 		call.request.Fragment.Data = d.getPayload(&request.Fragment)

@@ -200,3 +200,22 @@ func TestRandomRestartsDuringASuspension(t *testing.T) {
 		s.begin(1, requestGet)
 	})
 }
+
+//mutation:requires a resend to the same boot voids no acknowledgement
+func TestLostConnectionRepeatsOnlyItsOwnBallot(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.hold(requestsTo(protocol.RequestBallot, span(10, 13)))
+		lost := s.hold(requestsTo(protocol.RequestBallot, only(9)))
+		deletion := s.beginIf(0, requestDelete, s.v1)
+		lost.discard()
+		lost.held[0].refuse()
+		s.requireOutcome(deletion, outcomeSuccess)
+		ballotCount := 0
+		for _, call := range deletion.driver.calls {
+			if call.request.Kind == protocol.RequestBallot && call.slot == 0 {
+				ballotCount++
+			}
+		}
+		require.Equal(s.t, 2, ballotCount, "one prepare and one accept")
+	})
+}
