@@ -35,6 +35,7 @@ const (
 	CheckRefusal         Check = "refusal"
 	CheckProgress        Check = "progress"
 	CheckConvergence     Check = "convergence"
+	CheckFormat          Check = "format"
 	CheckPanic           Check = "panic"
 )
 

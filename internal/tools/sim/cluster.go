@@ -38,6 +38,8 @@ type cluster struct {
 	upload *upload
 
 	upgrade upgrade
+	// hasReachedVersion4 says that a message was sent after the start of upgrade.
+	hasReachedVersion4 bool
 	// clockSteps is empty in a script.
 	clockSteps []clockStep
 

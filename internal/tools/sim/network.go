@@ -22,6 +22,7 @@ type message struct {
 // transmit subjects m to cuts, loss, duplication and delay. Messages overtake each other freely,
 // which is harsher than TCP.
 func (c *cluster) transmit(m *message) {
+	c.checkRequestFormat(m)
 	switch {
 	case c.intercept != nil && c.intercept(m):
 	case m.from.cutOff.contains(m.to):
