@@ -35,3 +35,21 @@ which ends the renewals, and deletes it only if it stays so for 5 s.
 
 `TestRollingUpgradeUnderLoad` upgrades 3 control members, 14 servers and 2 of 3 proxies at 150 operations/s, with one rollback.
 Its first run had 11,328 operations, no refusal and no violation. The remaining old proxy answered 503 to GET, PUT, DELETE, a listing and CreateBucket.
+
+## Operating only at versions 3 and 4
+
+By version 3, 97 files branched on the cluster version. The branches were only about 400 lines, but each added untested combinations to a consistency rule, and two known losses existed only below version 3.
+
+| Option | Fault |
+|---|---|
+| Keep operating at every version | Each new rule needs a proof beside four older protocols |
+| Refuse to open old data | Data of every release must stay readable |
+| A separate conversion program | The servers already convert at their start, and the leader already raises the version |
+| **Keep the decoders, and serve nothing below version 3** | Chosen. An old cluster upgrades offline, or rolling through ba600c4 |
+
+**A wrong guess.** The deletion was expected to leave the simulator's scripts alone. In fact nearly all of them had run at version 1, without reservations or the servers' clocks, because those were the zero values of their configuration. With the current protocol 24 scripts failed and 13 mutants survived, mostly because a reservation now masked the rule that the script was written for.
+Some of those rules matter only for a change that failed without a reservation, as an old disk can still hold. `old_formats_test.go` creates such states by editing the stored records.
+
+**An older index below version 3** is still accepted, because those formats stored nothing that could show it. The upgrade guide says so.
+
+**Result.** The rolling upgrade from ba600c4 answered 18,549 operations without a refusal or a violation in its first complete run, with fenced markers on four hidden servers across the rise to version 4.
