@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/placement"
 )
@@ -76,33 +74,29 @@ func restoreRehearsal(ctx context.Context, s *operatorSession, path string) erro
 		"Restored as the rehearsal cluster %s. Check it with `ecstore key list` and `ecstore node list`.", clusterID)
 }
 
-func replayCatalogLog(ctx context.Context, s *operatorSession, force bool) error {
-	return s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.ReplayCatalogLog(ctx, log, force) })
+func replayCatalogLog(ctx context.Context, s *operatorSession, revokesUndecrypted bool) error {
+	return s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.ReplayCatalogLog(ctx, log, revokesUndecrypted) })
 }
 
 func newResumeCommand() *cobra.Command {
 	var force bool
 	command := newMembershipCommand("resume", "Allow membership changes again after a restore", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
 		force := force || s.ConfirmMajorityLoss != nil
-		err := replayCatalogLog(ctx, s, false)
-		if err != nil && force {
-			select {
-			case <-ctx.Done():
-			case <-time.After(control.ProxyReplayDelay):
-				err = replayCatalogLog(ctx, s, true)
-			}
-		}
+		replayError := replayCatalogLog(ctx, s, force)
 		// The replay needs cluster version 3, and the version rises only after the resume.
-		if err != nil && !errors.Is(err, format.ErrUpgradePending) {
-			return err
+		if replayError != nil && !force && !errors.Is(replayError, format.ErrUpgradePending) {
+			return replayError
 		}
 		if err := s.ResumeMembership(ctx, s.credentials, force); err != nil {
 			return err
 		}
 		s.recordAction(ctx)
-		return s.printMessage(map[string]any{"membership_paused": false}, "Membership changes are allowed.")
+		if replayError != nil {
+			fmt.Fprintln(s.errorOutput, "Changes of buckets and keys stay paused, because the catalog's log is not replayed yet:", replayError)
+		}
+		return s.printMessage(map[string]any{"membership_paused": false, "replay_pending": replayError != nil}, "Membership changes are allowed.")
 	})
-	command.Flags().BoolVar(&force, "force", false, "require only a majority of the servers to confirm the map; for servers that are lost")
+	command.Flags().BoolVar(&force, "force", false, "require only a majority of the servers to confirm the map; for servers that are lost. Also revokes the access keys that cannot be decrypted")
 	return command
 }
 

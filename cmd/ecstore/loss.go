@@ -189,7 +189,10 @@ func newAcceptLossCommand() *cobra.Command {
 		var loss *control.Loss
 		err = s.useRemainingServers(ctx, silent, func(store object.Store) (err error) {
 			loss, err = s.FindLoss(ctx, s.credentials, store, silent)
-			return err
+			if err != nil {
+				return err
+			}
+			return s.FindCatalogLoss(ctx, mirror.NewLog(store, s.credentials), loss)
 		})
 		if err != nil {
 			return err
@@ -209,6 +212,7 @@ func newAcceptLossCommand() *cobra.Command {
 			fmt.Fprintf(s.errorOutput, "These removed servers do not respond, and their disks will count as lost: %s. %d unreadable objects may need them.\n",
 				strings.Join(loss.SilentServers, " "), loss.SilentServerObjects)
 		}
+		printCatalogLoss(s, loss.Catalog)
 		if !isConfirmed {
 			if err := confirmLoss(ctx, s, loss); err != nil {
 				return err
@@ -218,7 +222,9 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
+		err = s.useRemainingServers(ctx, silent, replaceHiddenRecords)
+		printSkippedEntries(s, loss.Catalog)
+		if err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))

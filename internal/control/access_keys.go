@@ -49,12 +49,7 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	if deletionError != nil && !errors.Is(deletionError, catalog.ErrNoSuchAccessKey) {
 		return deletionError
 	}
-	err := o.flushChanges(ctx, log)
-	if err == nil {
-		// Client.lookAhead ignores the last entry of log, so a second one must follow.
-		_, err = o.changeCatalog(ctx, log, newRepeatedRevocation(id))
-	}
-	err = cmp.Or(err, o.waitForProbes(ctx))
+	err := cmp.Or(o.logRevocation(ctx, log, id), o.waitForProbes(ctx))
 	if err != nil {
 		err = fmt.Errorf("key %q is deleted, but may work after a restore, or on a proxy that is cut off from the control plane, until this command is repeated: %w", id, err)
 	}

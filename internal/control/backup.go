@@ -10,7 +10,6 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
-	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
@@ -45,11 +44,6 @@ func (o *Operator) Backup(ctx context.Context, path string) error {
 		}
 	}
 	return writeSnapshot(path, s)
-}
-
-func newUnknownSeriesError(sequence int64) error {
-	return fmt.Errorf("the backup has log_sequence=%d from a `control resume --force` without the storage servers, as in a rehearsal: repeat the restore with another backup: %w",
-		sequence, mirror.ErrUnknownSeries)
 }
 
 // Restore loads a backup, or the cache file of a proxy, into an empty control plane. The map comes from a majority of the

@@ -26,8 +26,6 @@ const (
 	pollingLeaseRemainder = 1500 * time.Millisecond
 	// logTimeout bounds a wait for the progress of another goroutine's use of the log, whose every call can last a deadline.
 	logTimeout = 10 * time.Second
-	// ProxyReplayDelay is the time in which a running proxy notices a restore and uploads its copy of the catalog.
-	ProxyReplayDelay = 2*maxRetryDelay + 2*logTimeout
 )
 
 // FollowCatalogLog must precede any change of a bucket. Until Close, the client then reads log once per
@@ -35,11 +33,12 @@ const (
 // FollowCatalogLog returns once the catalog is current, or after logTimeout.
 func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	c.log = log
-	beforeSeries := c.state.Load()
 	startCtx, reportStart := context.WithTimeout(ctx, logTimeout)
 	firstCheck, reportCheck := context.WithTimeout(ctx, logPollInterval)
+	c.goroutines.Go(c.reportCatalogRevisions)
 	c.goroutines.Go(c.runProbes)
-	c.goroutines.Go(func() { c.checkLogAfterLoads(reportCheck) })
+	c.goroutines.Go(c.runLeaseChecks)
+	c.goroutines.Go(func() { c.runLogChecks(reportCheck) })
 	c.goroutines.Go(func() {
 		if c.state.Load().catalogRevision != 0 {
 			<-firstCheck.Done()
@@ -55,11 +54,6 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		schedule := flushSchedule{sequence: c.state.Load().catalogRevision}
 		for sleep(c.lifetime, logPollInterval) {
 			current := c.state.Load()
-			if !mirror.IsLaterSeriesStart(current.catalog.LogSequence) {
-				beforeSeries = current
-			} else if current.isReplayPending && !mirror.IsLaterSeriesStart(beforeSeries.catalog.LogSequence) {
-				c.uploadEarlierCopy(beforeSeries, current)
-			}
 			if isDue := schedule.isDue(current.getLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
 			} else if isDue {
@@ -70,9 +64,9 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 	<-startCtx.Done()
 }
 
-// checkLogAfterLoads compares each catalog that the client loads from etcd with the log, until Close. It calls
+// runLogChecks compares the catalog in etcd with the log after each value in logChecks, until Close. It calls
 // reportAttempt after each attempt.
-func (c *Client) checkLogAfterLoads(reportAttempt func()) {
+func (c *Client) runLogChecks(reportAttempt func()) {
 	for {
 		select {
 		case <-c.lifetime.Done():
@@ -157,24 +151,14 @@ func (c *Client) pollLog() {
 	var err error
 	switch current := c.state.Load(); {
 	case current.isReplayPending:
-		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, false, putUnloggedRevocations(current)...)
+		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, putUnloggedRevocations(current)...)
 	case current.isAhead:
 		err = c.reconcileCatalog(current.catalog.LogSequence)
 	default:
 		return
 	}
-	if err != nil && err != errUploadPeriod && err != errReplayPending && !errors.Is(err, format.ErrUpgradePending) {
+	if err != nil && err != errUploadPeriod && err != errReplayHeld && err != errReplayPending && !errors.Is(err, format.ErrUpgradePending) {
 		slog.Warn("cannot complete the restore of the catalog", "error", err)
-	}
-}
-
-// uploadEarlierCopy offers the catalog of earlier, which a forced resume has replaced by that of current, to a repeated
-// restore. Without the log, canUploadReplica rejects the catalog of current.
-func (c *Client) uploadEarlierCopy(earlier, current *state) {
-	offered := earlier.clone()
-	maps.Copy(offered.unloggedRevocations, current.unloggedRevocations)
-	if err := c.replayCatalogLog(c.lifetime, c.log, offered.catalog, false, putUnloggedRevocations(offered)...); err != nil {
-		slog.Debug("cannot complete the restore with the copy from before a forced resume", "error", err)
 	}
 }
 
@@ -196,11 +180,6 @@ func (c *Client) reconcileCatalog(sequence int64) error {
 	return err
 }
 
-// needsSeriesCheckpoint reports whether the catalog of s may be from a rehearsal that has begun the same series as a real restore.
-func (s *state) needsSeriesCheckpoint() bool {
-	return s.catalogRevision == 0 && mirror.IsLaterSeriesStart(s.catalog.LogSequence)
-}
-
 // applyLog changes only the client's copy of the catalog, and yields to a concurrent change with errStateChanged.
 func (c *Client) applyLog() error { return c.applyLogUntil(math.MaxInt64) }
 
@@ -208,11 +187,6 @@ func (c *Client) applyLog() error { return c.applyLogUntil(math.MaxInt64) }
 func (c *Client) applyLogUntil(lastSequence int64) error {
 	current := c.state.Load()
 	next := current.clone()
-	if current.needsSeriesCheckpoint() {
-		if err := c.log.ApplySeriesCheckpoint(&next.catalog, maps.Keys(next.unloggedRevocations)); err != nil {
-			return err
-		}
-	}
 	err := c.log.UpdateContentsUntil(&next.catalog, lastSequence)
 	if err != nil && len(current.catalog.AccessKeys)+len(current.catalog.Buckets) == 0 {
 		return err // A part of the log would give a new proxy a catalog of any age.

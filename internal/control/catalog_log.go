@@ -289,8 +289,9 @@ func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int6
 	if conflict, isConflict := errors.AsType[*mirror.ConflictError](err); isConflict {
 		err = d.resolveConflict(ctx, conflict, entry)
 	}
-	if err == nil {
-		err = log.FillSkippedSeries(sequence, change.Contents)
+	// A release before version 4 may have begun any later series here, and a reader looks only for the next one.
+	if err == nil && mirror.IsLaterSeriesStart(sequence) {
+		err = log.StoreSnapshot(change.Contents)
 	}
 	if err != nil {
 		return err

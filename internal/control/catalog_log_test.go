@@ -154,18 +154,6 @@ func TestLogHasNoGapAfterFailedFlushesAndARestore(t *testing.T) {
 	replayed := catalog.NewContents()
 	require.NoError(t, c.log.UpdateContents(&replayed))
 	require.Equal(t, c.readContents(), replayed)
-
-	c.restoreBackup(c.takeBackup())
-	c.isUnavailable.Store(true)
-	require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, false), object.ErrUnavailable)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	c.isUnavailable.Store(false)
-	path := c.takeBackup()
-	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	c.restoreBackup(path)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
-	require.Empty(t, c.readContents().AccessKeys)
-	require.Equal(t, replayed.Buckets, c.readContents().Buckets)
 }
 
 func TestTrimmedLogRestoresAnOlderBackup(t *testing.T) {
@@ -215,12 +203,12 @@ func TestPollCostFollowsTheChanges(t *testing.T) {
 	}
 	client := newDisconnectedClient(l.log, contents)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 3, l.callCount.Load())
+	require.EqualValues(t, 2, l.callCount.Load())
 
 	require.NoError(t, l.log.StoreChange(8, catalog.Change{Contents: catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"3": nil}, LogSequence: 8}}))
 	l.callCount.Store(0)
 	require.NoError(t, client.applyLog())
-	require.EqualValues(t, 4, l.callCount.Load())
+	require.EqualValues(t, 3, l.callCount.Load())
 	_, err := client.GetAccessKey(t.Context(), "3")
 	require.ErrorIs(t, err, errNoLease)
 }
@@ -268,24 +256,6 @@ func TestRestoreAtVersion1WithdrawsAccess(t *testing.T) {
 	}, contents)
 }
 
-func TestRevocationAfterAForcedReplayReachesOlderCopies(t *testing.T) {
-	t.Parallel()
-	c, ctx := startTestCluster(t, 1, 14), t.Context()
-	require.NoError(t, c.flushOutbox(ctx, c.log))
-	backup, proxy := c.takeBackup(), newDisconnectedClient(c.log, c.readContents())
-	c.restoreBackup(backup)
-	c.isUnavailable.Store(true)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	c.isUnavailable.Store(false)
-	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-
-	c.restoreBackup(backup)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
-	require.Empty(t, c.readContents().AccessKeys)
-	require.NoError(t, proxy.applyLog())
-	require.Equal(t, c.readContents(), proxy.state.Load().catalog)
-}
-
 func TestProxyCompletesARestoreWhoseLogEntriesAreLost(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, 14), t.Context()
@@ -296,21 +266,6 @@ func TestProxyCompletesARestoreWhoseLogEntriesAreLost(t *testing.T) {
 	c.lostKey.Store(object.FormatLogKey(1))
 	c.restoreBackup(backup)
 	waitUntil(t, "replay", func() bool { return c.ReplayCatalogLog(ctx, c.log, false) == nil })
-	require.Equal(t, expected, c.readContents())
-}
-
-func TestForcedReplayKeepsWhatAProxyKnows(t *testing.T) {
-	t.Parallel()
-	c, ctx := startTestCluster(t, 1, 14), t.Context()
-	proxy, backup := c.connect(t.TempDir(), true), c.takeBackup()
-	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "newer"}))
-	expected := c.readContents()
-	c.isUnavailable.Store(true)
-	c.restoreBackup(backup)
-	waitUntil(t, "the upload of the proxy's copy", func() bool { return c.readContents().LogSequence == expected.LogSequence })
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	expected.LogSequence = mirror.GetNextSeriesStart(expected.LogSequence)
 	require.Equal(t, expected, c.readContents())
 }
 

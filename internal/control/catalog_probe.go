@@ -100,7 +100,7 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 func (c *Client) lookAhead() {
 	started, current := c.readClocks(), c.state.Load()
 	sequence, seriesError := current.catalog.LogSequence, make(chan error, 1)
-	if !current.allowsLookahead || sequence == 0 || current.needsSeriesCheckpoint() {
+	if !current.allowsLookahead || sequence == 0 {
 		return
 	}
 	go func() { seriesError <- c.log.CheckSeries(sequence) }()
@@ -139,7 +139,7 @@ func (c *Client) probeLog() error {
 
 // advanceCopy applies the entries up to sequence, which exists. With sequence=0 it applies the records of cluster version 1.
 func (c *Client) advanceCopy(sequence int64) error {
-	if current := c.state.Load(); sequence > 0 && current.catalog.LogSequence >= sequence && !current.needsSeriesCheckpoint() {
+	if current := c.state.Load(); sequence > 0 && current.catalog.LogSequence >= sequence {
 		return nil
 	}
 	err := errStateChanged

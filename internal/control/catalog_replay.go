@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,16 +16,41 @@ import (
 
 // ReplayCatalogLog applies the changes since the backup to a restored catalog, which proxies then adopt.
 // It does the same for a catalog that is behind log, and nothing in any other state. Several processes may call it at once.
-// It first waits for the end of the upload period. With force, it abandons the changes that it cannot read.
-func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, force bool) error {
+// It first waits for the end of the upload period. It never skips an entry: only Operator.ReplaceHiddenRecords does.
+// With revokesUndecrypted, it revokes the access keys whose secrets it cannot obtain, instead of failing.
+func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, revokesUndecrypted bool) error {
 	if _, err := d.checkLogEnd(ctx, log); err != nil && !errors.Is(err, errReplayPending) {
 		slog.Debug("cannot compare the catalog with its log", "error", err)
 	}
-	for {
-		if err := d.replayCatalogLog(ctx, log, catalog.Contents{}, force); err != errUploadPeriod || !sleep(ctx, maxReplicaPollInterval) {
+	err := d.replayCatalogLog(ctx, log, catalog.Contents{})
+	for err == errUploadPeriod && sleep(ctx, maxReplicaPollInterval) {
+		err = d.replayCatalogLog(ctx, log, catalog.Contents{})
+	}
+	if ids, isUndecrypted := errors.AsType[undecryptedKeysError](err); isUndecrypted && revokesUndecrypted {
+		return d.revokeUndecryptedKeys(ctx, log, ids)
+	}
+	return err
+}
+
+// undecryptedKeysError holds the IDs of the access keys that the log has under another cluster secret, and the restored catalog lacks.
+type undecryptedKeysError []string
+
+func (e undecryptedKeysError) Error() string {
+	return fmt.Sprintf("the catalog's log has the access keys %v under another cluster secret: start a proxy that has them, or revoke them with `ecstore control resume --force`", []string(e))
+}
+
+// revokeUndecryptedKeys completes a replay. The revocations go through log, so that they also reach the proxies that have the secrets.
+func (d database) revokeUndecryptedKeys(ctx context.Context, log *mirror.Log, ids []string) error {
+	slog.Warn("revoking access keys whose secrets cannot be decrypted", "access_key_ids", ids)
+	for _, id := range ids {
+		if _, err := d.commit(ctx, nil, clientv3.OpDelete(accessKeyPrefix+id), putUnloggedRevocation(id), touchCatalog()); err != nil {
 			return err
 		}
 	}
+	if err := d.replayCatalogLog(ctx, log, catalog.Contents{}); err != nil {
+		return err
+	}
+	return d.logRevocation(ctx, log, ids[0])
 }
 
 // uploadPeriodSeconds is the time in which a running proxy reconnects and uploads its copy. Only tests change it.
@@ -47,7 +71,7 @@ func (d database) beginReplay(ctx context.Context, sequence int64) ([]clientv3.O
 
 // replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes. It commits
 // uploadOperations if it uploads replica.
-func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, force bool, uploadOperations ...clientv3.Op) error {
+func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, uploadOperations ...clientv3.Op) error {
 	for {
 		if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
 			return err
@@ -64,15 +88,18 @@ func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica
 			return err
 		}
 		// An outbox holds the changes of an outdated control plane, which replica may have in place of the log's.
-		switch outbox := response.Responses[1].GetResponseRange().Kvs; {
+		uploadPeriods, outbox := response.Responses[0].GetResponseRange().Kvs, response.Responses[1].GetResponseRange().Kvs
+		switch {
 		case len(outbox) == 0 && canUploadReplica(log, replica, restored.catalog):
 			contents := restored.catalog.Clone()
 			contents.ApplyChange(new(replica.BuildCheckpoint()))
 			err = d.replaceContents(ctx, restored, contents, uploadOperations, clientv3.OpPut(restoredSequenceKey, encodeJSON(replica.LogSequence)))
-		case response.Responses[0].GetResponseRange().Count > 0:
-			err = errUploadPeriod
+		case len(uploadPeriods) == 0:
+			err = d.completeRestore(ctx, log, restored, outbox)
+		case isReplayHeld(uploadPeriods[0]):
+			err = errReplayHeld
 		default:
-			err = d.completeRestore(ctx, log, restored, outbox, force)
+			err = errUploadPeriod
 		}
 		if err != nil {
 			return err
@@ -85,49 +112,45 @@ func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool 
 	if replica.LogSequence <= restored.LogSequence || slices.ContainsFunc(replica.ListUndecryptedKeys(), func(id string) bool { return restored.AccessKeys[id] == nil }) {
 		return false
 	}
-	// A rehearsal without the storage servers can begin a series, but can make no change in it.
-	err := log.CheckSeries(replica.LogSequence)
-	return err == nil || err != mirror.ErrUnknownSeries && !mirror.IsSeriesStart(replica.LogSequence)
+	return log.CheckSeries(replica.LogSequence) == nil
 }
 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.
-func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue, force bool) error {
-	contents, completion := restored.catalog.Clone(), []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
-	if err := recoverContents(ctx, log, &contents); errors.Is(err, mirror.ErrUnknownSeries) {
-		return newUnknownSeriesError(contents.LogSequence)
-	} else if err != nil && !force {
+func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue) error {
+	contents, err := replayOnto(restored, log, func(contents *catalog.Contents) error { return recoverContents(ctx, log, contents) })
+	if err != nil {
 		return err
-	} else if err != nil {
-		slog.Warn("abandoning the unreadable entries of the catalog's log: repeat later revocations and changes of buckets", "error", err)
-		removeLifecycles(contents)
-		contents.LogSequence = mirror.GetNextSeriesStart(contents.LogSequence)
-		completion = append(completion, putOutboxEntry(catalog.Change{IsCheckpoint: true}))
+	} else if ids := contents.ListUndecryptedKeys(); len(ids) > 0 {
+		return undecryptedKeysError(ids)
 	}
-	if ids := contents.ListUndecryptedKeys(); len(ids) > 0 && !force {
-		return fmt.Errorf("the catalog's log has the access keys %v under another cluster secret: start a proxy that has them, or delete them with `ecstore control resume --force`", ids)
-	} else if len(ids) > 0 {
-		slog.Warn("deleting access keys whose secrets cannot be decrypted", "access_key_ids", ids)
-	}
+	completion := []clientv3.Op{clientv3.OpDelete(restoredSequenceKey)}
 	var checkpoints []clientv3.Op
 	for _, entry := range outbox {
 		checkpoints = append(checkpoints, clientv3.OpPut(string(entry.Key), encodeJSON(catalog.Change{IsCheckpoint: true})))
 	}
-	if contents.LogSequence += int64(len(outbox)); contents.LogSequence > 0 {
+	contents.LogSequence += int64(len(outbox))
+	if contents.LogSequence > 0 {
 		completion = append(completion, createLogSequence(contents.LogSequence))
 	}
 	return d.replaceContents(ctx, restored, contents, checkpoints, completion...)
 }
 
-// removeLifecycles keeps a rule that an abandoned change may have removed from deleting objects.
-func removeLifecycles(contents catalog.Contents) {
-	for name, bucket := range contents.Buckets {
-		if bucket.Lifecycle != "" {
-			slog.Warn("removing lifecycle rules that may be outdated", "bucket", name, "rules", bucket.Lifecycle)
-			changed := *bucket
-			changed.Lifecycle, changed.ConfigurationVersion = "", bucket.ConfigurationVersion+1
-			contents.Buckets[name] = &changed
-		}
+// replayOnto returns the catalog of restored after applyLog, with the secrets and the unlogged revocations of restored.
+func replayOnto(restored *state, log *mirror.Log, applyLog func(*catalog.Contents) error) (catalog.Contents, error) {
+	contents := restored.catalog.Clone()
+	if !isCopyTrusted(contents.LogSequence, log.GetClusterVersion(), log.GetClusterVersion()) {
+		contents.LogSequence = 0
 	}
+	if err := applyLog(&contents); err != nil {
+		return contents, err
+	}
+	contents.AdoptSecrets(restored.catalog)
+	revocations := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{}, LogSequence: contents.LogSequence}
+	for id := range restored.unloggedRevocations {
+		revocations.AccessKeys[id] = nil
+	}
+	contents.ApplyChange(&catalog.Change{Contents: revocations})
+	return contents, nil
 }
 
 // replaceContents stores contents and extraOperations in batches, and then commits completion. It stops without an error as
@@ -153,33 +176,35 @@ func (d database) replaceContents(ctx context.Context, restored *state, contents
 	return nil
 }
 
-// applyWholeLog continues after the entries that are lost or unreadable, and returns the error of the first.
-func applyWholeLog(log *mirror.Log, contents *catalog.Contents) (firstError error) {
+// applyWholeLog fails if an entry is unreadable, or missing before a later one.
+func applyWholeLog(log *mirror.Log, contents *catalog.Contents) error {
 	for laterSequence := int64(0); ; {
-		err := log.UpdateContents(contents)
+		if err := log.UpdateContents(contents); err != nil {
+			return fmt.Errorf("%w: start the storage servers, or run `ecstore repair accept-loss` if their disks are lost", err)
+		}
 		// Only a read that follows the discovery of a later entry shows a gap.
-		if contents.LogSequence < laterSequence-1 {
-			firstError = cmp.Or(firstError, err, fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: start a proxy that has a newer copy, or restore a newer backup",
-				contents.LogSequence+1, laterSequence))
-			contents.LogSequence = laterSequence - 1
-		} else if laterSequence = log.FindEntryAfterGap(contents.LogSequence + 1); laterSequence == 0 {
-			return cmp.Or(firstError, err)
+		if contents.LogSequence < laterSequence {
+			return fmt.Errorf("entry %d of the catalog's log is lost, and entry %d exists: start a proxy that has a newer copy, restore a newer backup, or run `ecstore repair accept-loss`",
+				contents.LogSequence+1, laterSequence)
+		}
+		laterSequence = log.FindEntryAfterGap(contents.LogSequence + 1)
+		if laterSequence == 0 {
+			return nil
 		}
 	}
 }
 
 func recoverContents(ctx context.Context, log *mirror.Log, contents *catalog.Contents) error {
-	// A rehearsal and a real restore can begin the same series with different contents, so the log's checkpoint is applied again.
-	if contents.LogSequence > 1 && mirror.IsSeriesStart(contents.LogSequence) {
-		if checkpoint, err := log.ReadChange(contents.LogSequence); err == nil && checkpoint != nil {
-			contents.LogSequence--
-		}
-	}
 	if err := applyWholeLog(log, contents); err != nil {
 		return err
 	} else if contents.LogSequence > 0 {
 		return log.ExtendToContents(ctx, *contents)
 	}
+	return applyVersion1Records(log, contents)
+}
+
+// applyVersion1Records withdraws the access that a cluster at version 1 had withdrawn since contents. It returns the error of an unreadable record.
+func applyVersion1Records(log *mirror.Log, contents *catalog.Contents) error {
 	for {
 		fencedBuckets, err := log.ApplyVersion1Records(contents)
 		if len(fencedBuckets) == 0 {

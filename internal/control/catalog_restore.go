@@ -13,6 +13,11 @@ import (
 // loadCatalog stores the catalog of file, which was read from path, in an empty control plane that will get the map m.
 // It returns the operations that begin the replay, which must be committed with that map.
 func (o *Operator) loadCatalog(ctx context.Context, path string, file *state, m *placement.Map) ([]clientv3.Op, error) {
+	if !file.hasTrustedCatalog(m.ClusterVersion) {
+		// The first checkpoint of the replay replaces the entries of file, which supply only the secrets of access keys.
+		file = file.clone()
+		file.catalog.LogSequence, file.unloggedRevocations = 0, nil
+	}
 	if err := o.storeCatalog(ctx, path, file, m); err != nil {
 		return nil, err
 	}

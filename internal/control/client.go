@@ -61,6 +61,8 @@ type Client struct {
 	// leaseEnd, if not nil, is when HasLease becomes false.
 	leaseEnd   atomic.Pointer[clockPair]
 	readClocks func() clockPair
+	// requiredSequence is a change in the log without which the lease does not count, or 0.
+	requiredSequence atomic.Int64
 	// logCheckEnd, if not nil, is maxCatalogAge after the start of a check that has found no later entry in the log.
 	logCheckEnd atomic.Pointer[clockPair]
 	// lookaheadEnd is logCheckEnd for a check that has found at most one later entry.
@@ -73,7 +75,7 @@ type Client struct {
 	flushSemaphore *semaphore.Weighted
 	// flushCount counts the flushes that have succeeded, or whose client has left.
 	flushCount atomic.Int64
-	// logChecks receives a value after each load from etcd, which may be another control plane than before.
+	// logChecks receives a value after each load from etcd, which may be another control plane than before, and from checkLease.
 	logChecks chan struct{}
 	// servers is nil before FollowServers.
 	servers *rpc.Client
@@ -108,6 +110,9 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	var fallback <-chan time.Time
 	cached, err := readSnapshot(c.getCachePath())
 	if err == nil {
+		if !cached.hasTrustedCatalog(cached.clusterMap.ClusterVersion) {
+			cached.discardCatalog()
+		}
 		c.state.Store(cached)
 		fallback = time.After(cacheFallbackTimeout)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -131,7 +136,6 @@ func Connect(ctx context.Context, options ClientOptions) (*Client, error) {
 	})
 	c.goroutines.Go(c.followMembers)
 	if options.WithCatalog {
-		c.goroutines.Go(c.reportCatalogRevisions)
 		c.goroutines.Go(c.registerProxy)
 	}
 	return c, nil

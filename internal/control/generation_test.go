@@ -1,25 +1,22 @@
 package control
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/control/catalog"
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/health"
-	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
-func TestCatalogOfARehearsalIsNotConfirmed(t *testing.T) {
+func TestCatalogOfARehearsalIsNotConfirmedAtVersion3(t *testing.T) {
 	t.Parallel()
 	l, seriesStart := newTestLog(), mirror.GetNextSeriesStart(1)
+	l.log = l.openAtVersion(format.Version3)
 	client := newProbingClient(t, l)
 	l.storeRevocation(t, 2)
 	client.state.Load().catalog.LogSequence = seriesStart
@@ -76,31 +73,4 @@ func TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders(t *testing.T) {
 	switchToCopy()
 	copied := replaceHolder(1)
 	require.Equal(t, original, copied)
-}
-
-// forceReplayOfRevocation returns the access keys after a forced replay that cannot read the given entries, counted from the backup.
-func forceReplayOfRevocation(t *testing.T, lostOffsets ...int64) map[string]*catalog.AccessKey {
-	c, ctx := startLoggingCluster(t), t.Context()
-	backup, sequence := c.takeBackup(), c.readContents().LogSequence
-	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	c.store.InjectError = func(_, key string) error {
-		if slices.ContainsFunc(lostOffsets, func(offset int64) bool { return key == object.FormatLogKey(sequence+offset) }) {
-			return object.ErrUnavailable
-		}
-		return nil
-	}
-	c.restoreBackup(backup)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	return c.readContents().AccessKeys
-}
-
-func TestForcedReplayKeepsARevocationWithOneReadableEntry(t *testing.T) {
-	for name, lostOffset := range map[string]int64{"first": 1, "second": 2} {
-		t.Run(name, func(t *testing.T) { require.Empty(t, forceReplayOfRevocation(t, lostOffset)) })
-	}
-}
-
-func TestKnownIssueForcedReplayAbandonsARevocation(t *testing.T) {
-	keys := forceReplayOfRevocation(t, 1, 2)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, map[string]*catalog.AccessKey{}, keys) })
 }

@@ -22,7 +22,6 @@ var (
 	firstHistorySeed = flag.Uint64("history-seed", 1, "first seed of TestRestoresKeepOneHistory")
 	historySeedCount = flag.Uint64("history-seeds", 3, "number of seeds of TestRestoresKeepOneHistory")
 	historyStepCount = flag.Int("history-steps", 20, "steps per seed of TestRestoresKeepOneHistory")
-	runsOpenSteps    = flag.Bool("history-open-steps", false, "also run the steps of TestRestoresKeepOneHistory that show open bugs")
 )
 
 // historyStep is one action of an operator, or one fault. Any command in it may be refused.
@@ -30,8 +29,6 @@ type historyStep struct {
 	name   string
 	weight int
 	run    func(*historyTest)
-	// isOpen marks a step that shows a bug which is still open.
-	isOpen bool
 }
 
 var historySteps = []historyStep{
@@ -44,7 +41,7 @@ var historySteps = []historyStep{
 	{name: "take backups", weight: 2, run: (*historyTest).takeBackups},
 	{name: "restore", weight: 3, run: (*historyTest).restoreAnyFile},
 	{name: "rehearse", weight: 2, run: (*historyTest).rehearse},
-	{name: "use a second control plane", weight: 1, run: (*historyTest).useSecondControlPlane, isOpen: true},
+	{name: "use a second control plane", weight: 1, run: (*historyTest).useSecondControlPlane},
 	{name: "start a server on a directory of another control plane", weight: 1, run: (*historyTest).startForeignServer},
 	{name: "restart a proxy on any directory", weight: 3, run: (*historyTest).restartProxy},
 	{name: "roll the member back", weight: 1, run: (*historyTest).rollBackMember},
@@ -77,9 +74,7 @@ func TestRestoresKeepOneHistory(t *testing.T) {
 func chooseHistorySteps(random *rand.Rand, count int) (steps []historyStep) {
 	var candidates []historyStep
 	for _, step := range historySteps {
-		if !step.isOpen || *runsOpenSteps {
-			candidates = append(candidates, slices.Repeat([]historyStep{step}, step.weight)...)
-		}
+		candidates = append(candidates, slices.Repeat([]historyStep{step}, step.weight)...)
 	}
 	for range count {
 		steps = append(steps, chooseElement(random, candidates))

@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
-	"ecstore/internal/placement"
 )
 
 func TestUploadWithoutASecretDoesNotEndTheWaitForIt(t *testing.T) {
@@ -24,33 +22,9 @@ func TestUploadWithoutASecretDoesNotEndTheWaitForIt(t *testing.T) {
 	require.NoError(t, c.log.UpdateContents(&staleContents))
 	c.restoreBackup(backup)
 	require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), key.ID)
-	require.ErrorContains(t, c.replayCatalogLog(ctx, c.log, staleContents, false), key.ID)
-	require.NoError(t, c.replayCatalogLog(ctx, c.log, expected, false))
+	require.ErrorContains(t, c.replayCatalogLog(ctx, c.log, staleContents), key.ID)
+	require.NoError(t, c.replayCatalogLog(ctx, c.log, expected))
 	require.Equal(t, expected, c.readContents())
-}
-
-func TestRestoreAdoptsNothingFromTheProxyOfARehearsal(t *testing.T) {
-	c, ctx, directory := startLoggingCluster(t), t.Context(), t.TempDir()
-	proxy := c.connect(directory, true)
-	require.NoError(t, proxy.Close())
-	rehearsed := proxy.state.Load().clone()
-	rehearsed.clusterMap = rehearsed.clusterMap.Clone()
-	rehearsed.clusterMap.ClusterVersion = format.Version3
-	rehearsed.clusterMap.Version += placement.VersionsPerGeneration
-	rehearsed.catalog.LogSequence = mirror.GetNextSeriesStart(rehearsed.catalog.LogSequence)
-	require.NoError(t, writeSnapshot(proxy.getCachePath(), rehearsed))
-
-	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
-	expected := c.readContents()
-	c.restoreBackup(c.takeBackup())
-	proxy = c.connect(directory, true)
-	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, rehearsed.catalog, false) == nil })
-	require.Equal(t, expected, c.readContents())
-	m, err := c.readMap(ctx)
-	require.NoError(t, err)
-	require.Zero(t, m.GetGeneration())
-	require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
-	c.waitForContents(proxy, expected)
 }
 
 func TestResumeWithoutAPauseNeedsTheServers(t *testing.T) {

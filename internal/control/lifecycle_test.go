@@ -49,11 +49,6 @@ func TestRestoreRevivesNoLifecycleRule(t *testing.T) {
 	requireRules("removed", "")
 	requireRules("kept", "new rules")
 	requireAnnouncement("kept")
-
-	c.restoreBackup(backup)
-	c.isUnavailable.Store(true)
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	requireRules("removed", "")
 }
 
 func TestLargeBucketsAreSplitIntoSeveralRequests(t *testing.T) {

@@ -52,6 +52,8 @@ type Loss struct {
 	SkipReason string `json:"skip_reason,omitempty"`
 	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
 	HiddenKeys []string `json:"-"`
+	// Catalog is set by FindCatalogLoss.
+	Catalog *CatalogLoss `json:"catalog,omitempty"`
 
 	// passedComparisons lets checkMarkers scan a partition again only if its servers have changed.
 	passedComparisons map[protocol.PartitionID]markerComparison
@@ -60,7 +62,9 @@ type Loss struct {
 }
 
 // IsEmpty reports whether there is nothing for an operator to confirm.
-func (l *Loss) IsEmpty() bool { return len(l.Partitions)+len(l.HiddenKeys)+len(l.silentIDs) == 0 }
+func (l *Loss) IsEmpty() bool {
+	return len(l.Partitions)+len(l.HiddenKeys)+len(l.silentIDs) == 0 && l.Catalog == nil
+}
 
 // FindLoss fails if it finds no loss only because servers are down that may return, or if a write is known only to failing servers.
 // silent is from FindSilentServers.
@@ -132,6 +136,9 @@ func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.Part
 
 // AcceptLoss returns once the partitions of loss take writes. It deletes nothing, and can be repeated.
 func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credentials, loss *Loss) error {
+	if err := o.holdReplay(ctx, loss); err != nil {
+		return err
+	}
 	if err := o.abandonSilentServers(ctx, credentials, loss); err != nil {
 		return err
 	}
@@ -186,15 +193,20 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 // ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
 // It leaves those that store can read, which it could not try while their partitions had no quorum.
 func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
+	if err := o.skipLostEntries(ctx, store, log, loss); err != nil {
+		return err
+	}
 	current, err := o.readCatalog(ctx)
+	if err == nil && current.isReplayPending {
+		return errReplayPending // The catalog may lack the changes of the lost records.
+	}
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
 		var isReadable bool
 		if isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index]); err == nil && !isReadable {
 			current, err = o.replaceLostRecord(ctx, log, loss.HiddenKeys[index], current)
 		}
 	}
-	// A replay finds the gaps itself.
-	if err != nil || current.isReplayPending {
+	if err != nil {
 		return err
 	} else if err := o.flushOutbox(ctx, log); err != nil {
 		return err

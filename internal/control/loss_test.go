@@ -56,17 +56,6 @@ func (c *testCluster) loseEntryBeforeRevocation() {
 	require.NoError(c.t, c.store.Delete(object.FormatLogKey(lostSequence), nil))
 }
 
-func TestRestoreDoesNotEndAtALostEntry(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
-	backup := c.takeBackup()
-	c.loseEntryBeforeRevocation()
-	c.restoreBackup(backup)
-	require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), "entry 2 of the catalog's log is lost")
-	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-	require.Empty(t, c.readContents().AccessKeys)
-	c.requireLogMatchesCatalog()
-}
-
 func TestAcceptedLossLeavesNoGapInTheLog(t *testing.T) {
 	c := startLoggingCluster(t)
 	c.loseEntryBeforeRevocation()

@@ -137,11 +137,11 @@ func (d database) reopenReplay(ctx context.Context, position logPosition, sequen
 	if err != nil {
 		return err
 	}
-	operations, err := d.beginReplay(ctx, sequence)
+	operations, err := d.restartReplay(ctx, sequence)
 	if err != nil {
 		return err
 	}
-	operations = append(operations, pause, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(reservationKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog())
+	operations = append(operations, pause)
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(catalogRevisionKey, position.catalogRevision)}, append(operations, extraOperations...)...)
 	if err != nil {
 		return err
@@ -150,6 +150,12 @@ func (d database) reopenReplay(ctx context.Context, position logPosition, sequen
 	}
 	slog.Error("the control plane has an outdated catalog: replaying the later changes; membership is paused until `ecstore control resume`", "log_sequence", sequence)
 	return errReplayPending
+}
+
+// restartReplay is beginReplay for a control plane that has been in use.
+func (d database) restartReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
+	operations, err := d.beginReplay(ctx, sequence)
+	return append(operations, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(reservationKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog()), err
 }
 
 // pauseMembership returns the operation that sets Settings.MembershipPaused.

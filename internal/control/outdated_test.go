@@ -162,23 +162,6 @@ func TestSecondControlPlaneOverwritesNoEntry(t *testing.T) {
 	c.requireLogMatchesCatalog()
 }
 
-func TestSecondForcedReplayKeepsTheChangesAfterTheFirst(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
-	backup := c.takeBackup()
-	forceReplay := func() {
-		c.restoreBackup(backup)
-		c.isUnavailable.Store(true)
-		require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
-		c.isUnavailable.Store(false)
-	}
-	forceReplay()
-	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
-	forceReplay()
-	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("second")))
-	require.NotContains(t, c.readContents().AccessKeys, c.accessKey.ID)
-	c.requireLogMatchesCatalog()
-}
-
 func TestCopyWithoutOldSecretsDeletesNoKey(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
 	c.log = mirror.NewLog(c.store, security.GenerateCredentials())
@@ -196,7 +179,7 @@ func TestCopyWithoutOldSecretsDeletesNoKey(t *testing.T) {
 	require.NoError(t, err)
 
 	c.restoreBackup(backup)
-	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, cached.catalog, false) == nil })
+	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, cached.catalog) == nil })
 	require.Equal(t, expected, c.readContents())
 }
 
@@ -385,8 +368,12 @@ func TestRestoreWaitsForASecretThatItCannotDecrypt(t *testing.T) {
 				return
 			}
 			require.NoError(t, c.ReplayCatalogLog(ctx, c.log, true))
+			disconnected := newDisconnectedClient(c.log, expected.Clone())
 			delete(expected.AccessKeys, key.ID)
+			expected.LogSequence += 2
 			require.Equal(t, expected, c.readContents())
+			require.NoError(t, disconnected.applyLog())
+			require.Equal(t, expected, disconnected.state.Load().catalog, "the revocation reaches a proxy that has the secret")
 		})
 	}
 }

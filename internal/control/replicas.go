@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/singleflight"
 
 	"ecstore/internal/base/timeout"
 )
@@ -51,10 +52,16 @@ func (c *Client) reportCatalogRevisions() {
 	defer unsubscribe()
 	for reported := int64(-1); c.lifetime.Err() == nil; {
 		revision := c.state.Load().catalogRevision
+		var probe <-chan singleflight.Result
+		if !c.mayHoldLease(c.readClocks()) {
+			probe = c.startProbe()
+		}
 		var err error
-		if reported, err = c.renewLease(key, revision, revision != reported); err != nil || reported == revision {
+		reported, err = c.renewLease(key, revision, revision != reported)
+		if err != nil || reported == revision {
 			select {
 			case <-changes:
+			case <-probe:
 			case <-time.After(leaseRenewalInterval):
 			case <-c.lifetime.Done():
 			}
@@ -88,7 +95,7 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 		return -1, nil
 	}
 	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
-	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision {
+	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision && c.mayHoldLease(started) {
 		c.leaseEnd.Store(started.addDuration(leaseDuration))
 	}
 	return reported, nil
@@ -98,6 +105,9 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 func (c *Client) HasLease() bool { return c.hasLeaseFor(0) }
 
 func (c *Client) hasLeaseFor(duration time.Duration) bool {
+	if required := c.requiredSequence.Load(); required > 0 && required > c.state.Load().catalog.LogSequence {
+		return false
+	}
 	return c.leaseEnd.Load().isAfter(c.readClocks(), duration)
 }
 

@@ -32,13 +32,11 @@ func putUnloggedRevocations(s *state) (operations []clientv3.Op) {
 	return operations
 }
 
-// uploadRevocations repeats the unlogged revocations of local, which may be nil, that a restore has removed from stored. It then
+// uploadRevocations repeats the unlogged revocations of local that a restore has removed from stored. It then
 // returns errStateChanged. Those of a copy with a higher LogSequence accompany its upload.
 func (c *Client) uploadRevocations(local, stored *state) error {
-	if local == nil || local.catalog.LogSequence > stored.catalog.LogSequence {
+	if local.catalog.LogSequence > stored.catalog.LogSequence {
 		return nil
-	} else if mirror.IsSeriesStart(local.catalog.LogSequence) && local.clusterMap.GetGeneration() != stored.clusterMap.GetGeneration() {
-		return nil // The copy may be from a rehearsal.
 	}
 	var operations []clientv3.Op
 	for id := range local.unloggedRevocations {
@@ -98,4 +96,13 @@ func (d database) flushChanges(ctx context.Context, log *mirror.Log) error {
 			return err
 		}
 	}
+}
+
+// logRevocation returns once log has every earlier revocation, and then one more entry, because Client.lookAhead ignores the last.
+func (d database) logRevocation(ctx context.Context, log *mirror.Log, id string) error {
+	if err := d.flushChanges(ctx, log); err != nil {
+		return err
+	}
+	_, err := d.changeCatalog(ctx, log, newRepeatedRevocation(id))
+	return err
 }

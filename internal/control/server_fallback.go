@@ -63,6 +63,9 @@ func (c *Client) fetchNewerMap() {
 func (c *Client) adoptLaterMap(fetched *placement.Map) {
 	c.updateState(func(s *state) bool {
 		isLater := s.clusterMap.IsExcludedBy(fetched) || fetched.Version > s.clusterMap.Version && !fetched.IsExcludedBy(s.clusterMap)
+		if s.clusterMap.IsExcludedBy(fetched) {
+			s.discardCatalog()
+		}
 		s.clusterMap = fetched
 		return isLater
 	})

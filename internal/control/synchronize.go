@@ -13,7 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
-	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/base/format"
 	"ecstore/internal/placement"
 )
 
@@ -91,22 +91,25 @@ func (c *Client) loadState() (int64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	if err := c.uploadRevocations(previous, next); err != nil {
-		return 0, err
+	if next.requiredVersion < format.Version4 && next.clusterMap.ClusterVersion >= format.Version4 {
+		return 0, errStateChanged // The catalog in next precedes the upload of the map: see distrustStoredCatalog.
 	}
 	local := cmp.Or(previous, newState())
+	if previous != nil && previous.clusterMap.IsExcludedBy(next.clusterMap) {
+		local = previous.clone()
+		local.discardCatalog()
+	}
+	if err := c.uploadRevocations(local, next); err != nil {
+		return 0, err
+	}
 	if previous != nil && !previous.clusterMap.IsExcludedBy(next.clusterMap) {
 		c.mergeIncarnations(next, local.incarnations)
 	}
 	next.requiredVersion = max(next.requiredVersion, local.requiredVersion)
 	// The catalog in etcd may grant access that has been withdrawn since.
-	if next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence; next.isAhead || next.isReplayPending {
-		next.knownSequence = local.knownSequence
-		// A backup that begins a later series may be from a rehearsal. A probe finds that series if the log has it,
-		// but finds no unlogged revocation.
-		if local.catalog.LogSequence == 0 || !mirror.IsSeriesStart(next.catalog.LogSequence) || len(next.unloggedRevocations) > 0 {
-			next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
-		}
+	next.isAhead = !next.isReplayPending && local.catalog.LogSequence > next.catalog.LogSequence
+	if next.isAhead || next.isReplayPending {
+		next.knownSequence = max(local.knownSequence, next.catalog.LogSequence)
 		next.catalog, next.unloggedRevocations, next.catalogRevision = local.catalog, local.unloggedRevocations, 0
 		c.leaseEnd.Store(nil)
 	}
@@ -148,7 +151,12 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 			newest.Version++
 		}
 		pause, err := c.pauseMembership(c.lifetime)
-		return append(putMap(newest, newest), pause), err
+		operations := append(putMap(newest, newest), pause)
+		if err != nil || !stored.IsExcludedBy(newest) {
+			return operations, err
+		}
+		replay, err := c.distrustStoredCatalog(c.lifetime)
+		return append(operations, replay...), err
 	})
 	if err == nil && newest.Version == local.Version && newest.HasSameContent(local) {
 		return local, nil // Subscribers compare maps by pointer.
@@ -233,6 +241,9 @@ func (c *Client) applyEvents(events []*clientv3.Event) error {
 		if err != nil {
 			return err
 		}
+	}
+	if next.catalogRevision == 0 && previous.clusterMap.IsExcludedBy(next.clusterMap) {
+		next.discardCatalog()
 	}
 	next.updateLookahead(previous)
 	return c.replaceState(previous, next)

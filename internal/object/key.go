@@ -46,11 +46,14 @@ func FormatConfigurationKey(bucket string, created time.Time) string {
 	return fmt.Sprintf("%s%s/%d/configuration", mirrorNamespace, bucket, created.UnixNano())
 }
 
+// LogKeyPrefix starts the store keys of the catalog's log.
+const LogKeyPrefix = mirrorNamespace + "/log/"
+
 // FormatLogKey returns the store key of one entry of the catalog's log.
-func FormatLogKey(sequence int64) string { return fmt.Sprintf("%s/log/%d", mirrorNamespace, sequence) }
+func FormatLogKey(sequence int64) string { return fmt.Sprintf("%s%d", LogKeyPrefix, sequence) }
 
 // LogSnapshotKey is the store key of the record that replaces the trimmed entries of the catalog's log.
-const LogSnapshotKey = mirrorNamespace + "/log/snapshot"
+const LogSnapshotKey = LogKeyPrefix + "snapshot"
 
 // FormatRevocationKey returns the store key of the record that an access key is revoked.
 func FormatRevocationKey(accessKeyID string) string {

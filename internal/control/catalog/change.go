@@ -49,6 +49,19 @@ func (c Contents) ListBuckets() []*Bucket {
 // ListUndecryptedKeys returns the sorted IDs of the access keys whose secrets c lacks.
 func (c Contents) ListUndecryptedKeys() []string { return slices.Sorted(maps.Keys(c.undecryptedKeys)) }
 
+// AdoptSecrets completes the undecrypted keys of c that source has. A key never changes, so a copy of any age can supply it.
+func (c *Contents) AdoptSecrets(source Contents) {
+	for id := range c.undecryptedKeys {
+		if key := source.AccessKeys[id]; key != nil {
+			c.AccessKeys[id] = key
+			delete(c.undecryptedKeys, id)
+		}
+	}
+	if len(c.undecryptedKeys) == 0 {
+		c.undecryptedKeys = nil
+	}
+}
+
 // ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added to AccessKeys.
 func (c *Contents) ApplyChange(change *Change) {
 	if change.IsCheckpoint {

@@ -24,9 +24,8 @@ import (
 	"ecstore/internal/object"
 )
 
-// Log holds the changes of the catalog, one object each, in series of consecutive numbers. A series begins
-// with a checkpoint, and a new one only when a restore abandons the rest of the previous. Trim replaces the
-// old entries by a snapshot.
+// Log holds the changes of the catalog, one object each, in series of consecutive numbers. A series begins with
+// a checkpoint, and a new one only when an operator accepts the loss of entries. Trim replaces the old entries by a snapshot.
 type Log struct {
 	store object.Store
 	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
@@ -45,6 +44,11 @@ const seriesLength = 1 << 32
 // GetNextSeriesStart returns the number at which a log starts again, beyond all entries that may follow sequence.
 func GetNextSeriesStart(sequence int64) int64 { return (sequence/seriesLength+1)*seriesLength + 1 }
 
+func getSeriesStart(sequence int64) int64 { return GetNextSeriesStart(sequence) - seriesLength }
+
+// IsLaterSeriesStart reports whether sequence is the first of a series other than the first.
+func IsLaterSeriesStart(sequence int64) bool { return sequence > 1 && sequence%seriesLength == 1 }
+
 // NewLog returns the log in store.
 func NewLog(store object.Store, credentials *security.Credentials) *Log {
 	// Neither call fails for a key of security.MACSize bytes.
@@ -55,6 +59,10 @@ func NewLog(store object.Store, credentials *security.Credentials) *Log {
 
 // GetClusterVersion returns the cluster version that the store of l knows.
 func (l *Log) GetClusterVersion() format.Version { return l.store.GetClusterVersion() }
+
+// mayHaveUnlinkedSeries reports whether the log may have a series that its snapshot does not lead to. Releases before
+// version 4 began a series with an entry alone, and the upgrade ends with a snapshot.
+func (l *Log) mayHaveUnlinkedSeries() bool { return l.GetClusterVersion() < format.Version4 }
 
 // ConflictError means that the log has another change with the same number.
 type ConflictError struct {
@@ -165,7 +173,7 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 	}
 }
 
-// UpdateContents applies the changes after contents.LogSequence, with one read for each and three more.
+// UpdateContents applies the changes after contents.LogSequence, with one read for each and up to three more.
 // After an error, contents has the changes that preceded it.
 func (l *Log) UpdateContents(contents *catalog.Contents) error {
 	return l.UpdateContentsUntil(contents, math.MaxInt64)
@@ -176,7 +184,7 @@ func (l *Log) UpdateContentsUntil(contents *catalog.Contents, lastSequence int64
 	for contents.LogSequence < lastSequence {
 		change, err := l.ReadChange(contents.LogSequence + 1)
 		var seriesError, snapshotError error
-		if change == nil {
+		if change == nil && l.mayHaveUnlinkedSeries() {
 			change, seriesError = l.ReadChange(GetNextSeriesStart(contents.LogSequence))
 		}
 		// The snapshot is read last, because it is stored before the entries that it replaces are deleted.
@@ -204,9 +212,16 @@ func (l *Log) EndsAtOrBefore(sequence int64) bool {
 }
 
 func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd]) (int64, error) {
-	candidates := []int64{sequence + 1, GetNextSeriesStart(sequence), 0, 0}
+	// The candidates are the next entry, the start of the next series, the snapshot, and an entry after a gap.
+	candidates := []int64{sequence + 1, 0, 0, 0}
+	if l.mayHaveUnlinkedSeries() {
+		candidates[1] = GetNextSeriesStart(sequence)
+	}
 	var reads errgroup.Group
 	for index := range candidates[:2] {
+		if candidates[index] == 0 {
+			continue
+		}
 		reads.Go(func() error {
 			exists, err := l.hasEntry(candidates[index])
 			if !exists {
@@ -249,7 +264,7 @@ func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) e
 			return err
 		}
 	}
-	return l.FillSkippedSeries(lastSequence, contents)
+	return nil
 }
 
 // findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops

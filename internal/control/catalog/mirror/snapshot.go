@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"strconv"
 
 	"ecstore/internal/control/catalog"
@@ -109,18 +108,15 @@ func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
 }
 
 // ErrUnknownSeries means that a copy of the catalog is from a restore that the log has no trace of.
-var ErrUnknownSeries = errors.New("the catalog's log lacks the series of this copy, which is from another restore")
+var ErrUnknownSeries = errors.New("the catalog's log lacks the series of this copy, which is from a rehearsal with an older release: restore another file")
 
-// IsSeriesStart reports whether sequence is the first of its series.
-func IsSeriesStart(sequence int64) bool { return sequence%seriesLength == 1 }
-
-// CheckSeries fails unless the log has begun the series of sequence. A control plane that has never reached the
-// storage servers may have begun it, and the previous series then continues.
+// CheckSeries fails unless the log has begun the series of sequence. Before cluster version 4, a control plane that
+// never reached the storage servers may have begun it, and the previous series then continues. Later copies need no check.
 func (l *Log) CheckSeries(sequence int64) error {
-	if sequence < seriesLength {
+	if sequence < seriesLength || !l.mayHaveUnlinkedSeries() {
 		return nil
 	}
-	start := GetNextSeriesStart(sequence) - seriesLength
+	start := getSeriesStart(sequence)
 	exists, entryError := l.hasEntry(start)
 	if exists {
 		return nil
@@ -130,48 +126,4 @@ func (l *Log) CheckSeries(sequence int64) error {
 		return nil
 	}
 	return cmp.Or(entryError, snapshotError, ErrUnknownSeries)
-}
-
-// IsLaterSeriesStart reports whether sequence is the first of a series that a forced resume has begun.
-func IsLaterSeriesStart(sequence int64) bool { return sequence > 1 && IsSeriesStart(sequence) }
-
-// FillSkippedSeries does nothing unless sequence, whose entry must be stored, begins a series. It stores a checkpoint of
-// contents at the start of each directly preceding series that the log lacks, because a reader looks only for the next series.
-func (l *Log) FillSkippedSeries(sequence int64, contents catalog.Contents) error {
-	if !IsLaterSeriesStart(sequence) {
-		return nil
-	}
-	start := sequence
-	for l.CheckSeries(start-seriesLength) == ErrUnknownSeries {
-		start -= seriesLength
-	}
-	// The order is ascending, so that the next call continues a failed one.
-	for ; start < sequence; start += seriesLength {
-		err := l.StoreChange(start, contents.BuildCheckpoint())
-		if _, isConflict := errors.AsType[*ConflictError](err); err != nil && !isConflict {
-			return err
-		}
-	}
-	return nil
-}
-
-// ApplySeriesCheckpoint replaces contents, which begins a series, by the log's checkpoint of that series, or by the snapshot
-// after a trim. It omits the access keys with revokedIDs, and does nothing if the log lacks the series.
-func (l *Log) ApplySeriesCheckpoint(contents *catalog.Contents, revokedIDs iter.Seq[string]) error {
-	checkpoint, err := l.ReadChange(contents.LogSequence)
-	var snapshotError error
-	if checkpoint == nil {
-		checkpoint, snapshotError = l.readSnapshotAfter(contents.LogSequence - 1)
-	}
-	if checkpoint == nil {
-		return cmp.Or(err, snapshotError)
-	}
-	for id := range revokedIDs {
-		delete(checkpoint.AccessKeys, id)
-	}
-	if !IsSameChange(*checkpoint, contents.BuildCheckpoint()) {
-		l.decryptSecrets(checkpoint)
-		contents.ApplyChange(checkpoint)
-	}
-	return nil
 }

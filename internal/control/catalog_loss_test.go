@@ -1,0 +1,235 @@
+package control
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+// damagedStore has records whose markers remain, and whose contents fail with an error until they are overwritten.
+type damagedStore struct {
+	object.Store
+	readErrors sync.Map
+}
+
+// isUnresolved reports whether key also fails the reads of its marker.
+func (s *damagedStore) isUnresolved(key string) bool {
+	err, _ := s.readErrors.Load(key)
+	return err == protocol.ErrUncommitted || err == protocol.ErrDeadline
+}
+
+func (s *damagedStore) List(request object.ListRequest) (object.ListPage, error) {
+	request.Limit = 1
+	page, err := s.Store.List(request)
+	if len(page.Entries) > 0 && s.isUnresolved(page.Entries[0].Key) {
+		return object.ListPage{}, &object.UnresolvedKeyError{Key: page.Entries[0].Key, Err: protocol.ErrUncommitted}
+	}
+	return page, err
+}
+
+func (s *damagedStore) Get(request object.GetRequest) (object.Object, error) {
+	if err, isDamaged := s.readErrors.Load(request.Key); isDamaged && (!request.MetadataOnly || s.isUnresolved(request.Key)) {
+		return object.Object{}, fmt.Errorf("%w: %w", object.ErrUnavailable, err.(error))
+	}
+	return s.Store.Get(request)
+}
+
+func (s *damagedStore) Put(request object.PutRequest) (object.Info, error) {
+	info, err := s.Store.Put(request)
+	if err == nil {
+		s.readErrors.Delete(request.Key)
+	}
+	return info, err
+}
+
+// lossTest is a cluster with a backup that has the bucket "tiles" and its lifecycle rules.
+type lossTest struct {
+	*testCluster
+	damaged *damagedStore
+	backup  string
+	// backupSequence is the LogSequence of backup.
+	backupSequence int64
+}
+
+func startLossTest(t *testing.T) *lossTest {
+	c := &lossTest{testCluster: startLoggingCluster(t)}
+	c.damaged = &damagedStore{Store: c.store}
+	c.log = mirror.NewLog(c.damaged, testCredentials)
+	c.insertBucket(catalog.Bucket{Name: "tiles", Lifecycle: "rules"})
+	c.backup, c.backupSequence = c.takeBackup(), c.readContents().LogSequence
+	return c
+}
+
+// failEntries makes the reads of the entries with the given offsets from the backup fail with err.
+func (c *lossTest) failEntries(err error, offsets ...int64) {
+	for _, offset := range offsets {
+		c.damaged.readErrors.Store(object.FormatLogKey(c.backupSequence+offset), err)
+	}
+}
+
+// acceptLoss runs the catalog's steps of `repair accept-loss`.
+func (c *lossTest) acceptLoss(loss *Loss) error {
+	require.NoError(c.t, c.FindCatalogLoss(c.t.Context(), c.log, loss))
+	require.NoError(c.t, c.holdReplay(c.t.Context(), loss))
+	return c.ReplaceHiddenRecords(c.t.Context(), c.damaged, c.log, loss)
+}
+
+func (c *lossTest) requireSkippedEntries(expected ...mirror.SequenceRange) {
+	loss := new(Loss)
+	require.NoError(c.t, c.acceptLoss(loss))
+	require.Equal(c.t, expected, loss.Catalog.SkippedEntries)
+	current, err := c.readCurrentContents(c.t.Context())
+	require.NoError(c.t, err)
+	require.Empty(c.t, current.Buckets["tiles"].Lifecycle)
+	c.requireLogMatchesCatalog()
+}
+
+func TestForcedResumeSkipsNoEntry(t *testing.T) {
+	c, ctx := startLossTest(t), t.Context()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	expected := c.readContents()
+	c.failEntries(protocol.ErrUncommitted, 1, 2)
+	for range 2 {
+		c.restoreBackup(c.backup)
+		require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, true), object.ErrUnavailable)
+		require.NoError(t, c.ResumeMembership(ctx, testCredentials, true))
+		require.ErrorIs(t, c.commitRevocation(ctx, c.accessKey.ID), errReplayPending)
+	}
+	c.damaged.readErrors.Clear()
+	c.waitForContents(c.connect(t.TempDir(), true), expected)
+}
+
+func TestRepeatedRestoreKeepsTheCopyOfARestartedProxy(t *testing.T) {
+	c, ctx, directory := startLossTest(t), t.Context(), t.TempDir()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	expected := c.readContents()
+	require.NoError(t, c.connect(directory, true).Close())
+	c.isUnavailable.Store(true)
+	for range 2 {
+		c.restoreBackup(c.backup)
+		require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, true), object.ErrUnavailable)
+		proxy := c.connect(directory, true)
+		waitUntil(t, "the upload", func() bool { return c.readContents().LogSequence == expected.LogSequence })
+		require.NoError(t, proxy.Close())
+		require.Equal(t, expected, c.readContents())
+	}
+}
+
+func TestAcceptedLossKeepsARevocationWithOneReadableEntry(t *testing.T) {
+	for _, offset := range []int64{1, 2} {
+		t.Run(fmt.Sprint("lost_offset=", offset), func(t *testing.T) {
+			c := startLossTest(t)
+			require.NoError(t, c.RevokeAccessKey(t.Context(), c.log, c.accessKey.ID))
+			c.failEntries(protocol.ErrUncommitted, offset)
+			c.restoreBackup(c.backup)
+			c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + offset, Last: c.backupSequence + offset})
+			require.Empty(t, c.readContents().AccessKeys)
+		})
+	}
+}
+
+func TestRestoreDoesNotEndAtAMissingEntry(t *testing.T) {
+	c := startLossTest(t)
+	c.loseEntryBeforeRevocation()
+	c.restoreBackup(c.backup)
+	require.ErrorContains(t, c.ReplayCatalogLog(t.Context(), c.log, true), "entry 3 of the catalog's log is lost")
+	c.requireSkippedEntries(mirror.SequenceRange{First: 3, Last: 3})
+	require.Empty(t, c.readContents().AccessKeys)
+}
+
+func TestEntryThatMayRecoverIsNotSkipped(t *testing.T) {
+	for expectedError, prepare := range map[string]func(*lossTest, *Loss){
+		errReadTimeout.Error(): func(c *lossTest, _ *Loss) { c.failEntries(protocol.ErrDeadline, 1) },
+		"waits for storage-3":  func(c *lossTest, _ *Loss) { c.servers[3].stop() },
+		"because of a partition": func(_ *lossTest, loss *Loss) {
+			loss.SkippedPartitions, loss.SkipReason = []protocol.PartitionID{1}, "of a partition"
+		},
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			c, loss := startLossTest(t), new(Loss)
+			c.insertBucket(catalog.Bucket{Name: "newer"})
+			expected := c.readContents()
+			c.failEntries(protocol.ErrUncommitted, 1)
+			c.restoreBackup(c.backup)
+			prepare(c, loss)
+			require.ErrorContains(t, c.acceptLoss(loss), expectedError)
+			c.damaged.readErrors.Clear()
+			require.NoError(t, c.ReplayCatalogLog(t.Context(), c.log, false))
+			require.Equal(t, expected, c.readContents())
+		})
+	}
+}
+
+func TestRevocationAfterSeveralAcceptedLossesReachesEveryCopy(t *testing.T) {
+	c, ctx := startLossTest(t), t.Context()
+	var proxies []*Client
+	for index := range 3 {
+		c.insertBucket(catalog.Bucket{Name: fmt.Sprint("lost-", index)})
+		lostSequence := c.readContents().LogSequence
+		proxies = append(proxies, newDisconnectedClient(c.log, c.readContents()))
+		c.failEntries(protocol.ErrUncommitted, lostSequence-c.backupSequence)
+		c.restoreBackup(c.backup)
+		c.requireSkippedEntries(mirror.SequenceRange{First: lostSequence, Last: lostSequence})
+	}
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	expected := c.readContents()
+	for _, proxy := range proxies {
+		require.NoError(t, proxy.probeLog())
+		require.Equal(t, expected, proxy.state.Load().catalog)
+	}
+	c.restoreBackup(c.backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Equal(t, expected, c.readContents())
+}
+
+func TestEntryThatOnlyLostDisksKnewGetsNoSecondChange(t *testing.T) {
+	c, ctx := startLossTest(t), t.Context()
+	c.insertBucket(catalog.Bucket{Name: "lost"})
+	stoppedProxy, lostKey := newDisconnectedClient(c.log, c.readContents()), object.FormatLogKey(c.backupSequence+1)
+	c.lostKey.Store(lostKey)
+	c.restoreBackup(c.backup)
+	loss := &Loss{Partitions: []protocol.PartitionID{0}}
+	require.NoError(t, c.FindCatalogLoss(ctx, c.log, loss))
+	require.NoError(t, c.holdReplay(ctx, loss))
+
+	// The partition has a quorum again, in which no server knows the entry. The command is interrupted here.
+	c.lostKey.Store("")
+	require.NoError(t, c.store.Delete(lostKey, nil))
+	require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.log, true), errReplayHeld)
+
+	c.requireSkippedEntries()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, stoppedProxy.probeLog())
+	require.Equal(t, c.readContents(), stoppedProxy.state.Load().catalog)
+}
+
+func TestAcceptedLossOfTheSnapshotKeepsTheRetainedEntries(t *testing.T) {
+	const trimmedCount = 100
+	for name, loseSnapshot := range map[string]func(*lossTest){
+		"fragments": func(c *lossTest) { c.damaged.readErrors.Store(object.LogSnapshotKey, protocol.ErrFewFragments) },
+		"marker":    func(c *lossTest) { c.damaged.readErrors.Store(object.LogSnapshotKey, protocol.ErrUncommitted) },
+		"all disks": func(c *lossTest) {
+			require.NoError(c.t, c.holdReplay(c.t.Context(), &Loss{Partitions: []protocol.PartitionID{0}}))
+			require.NoError(c.t, c.store.Delete(object.LogSnapshotKey, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLossTest(t)
+			for index := range mirror.RetainedEntryCount + trimmedCount {
+				require.NoError(t, c.putInOutbox(catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
+			}
+			require.NoError(t, c.flushOutbox(t.Context(), c.log))
+			c.restoreBackup(c.backup)
+			loseSnapshot(c)
+			c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 1, Last: c.backupSequence + trimmedCount})
+			require.Len(t, c.readContents().Buckets, 1+mirror.RetainedEntryCount)
+		})
+	}
+}

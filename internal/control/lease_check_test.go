@@ -1,0 +1,90 @@
+package control
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/catalog"
+)
+
+// startLeasedClient returns a proxy whose control plane renews its lease and delivers no change. It requires a synctest bubble.
+func startLeasedClient(t *testing.T, l *testLog) *Client {
+	client := newProbingClient(t, l)
+	client.subscribers = map[chan struct{}]struct{}{}
+	client.state.Load().catalogRevision = 1
+	client.leaseEnd.Store(client.readClocks().addDuration(time.Hour))
+	go client.runLeaseChecks()
+	return client
+}
+
+func TestLeaseDoesNotOutlastARevocationThroughAnotherControlPlane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		client := startLeasedClient(t, l)
+		time.Sleep(logPollInterval + time.Millisecond) // The revocation has just missed a check.
+		l.storeRevocation(t, 2)
+		l.storeRevocation(t, 3)
+		time.Sleep(maxCatalogAge)
+		_, err := client.GetAccessKey(t.Context(), "revoked")
+		require.Error(t, err)
+		_, err = client.GetAccessKey(t.Context(), "valid")
+		require.NoError(t, err)
+	})
+}
+
+func TestLeaseOutlastsFailedChecksAndAChangeInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		client := startLeasedClient(t, l)
+		l.isUnavailable.Store(true)
+		time.Sleep(10 * logPollInterval)
+		require.True(t, client.HasLease())
+		l.isUnavailable.Store(false)
+		require.NoError(t, l.log.StoreChange(2, catalog.Change{Contents: catalog.Contents{LogSequence: 2}}))
+		time.Sleep(10 * logPollInterval)
+		require.True(t, client.HasLease())
+	})
+}
+
+func TestLeaseCheckCostsTwoReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newTestLog()
+		startLeasedClient(t, l)
+		time.Sleep(logPollInterval + time.Millisecond) // The first check also searches for a gap.
+		l.callCount.Store(0)
+		time.Sleep(10 * logPollInterval)
+		require.EqualValues(t, 2*10, l.callCount.Load())
+	})
+}
+
+func TestProxyFindsAChangeOfAnotherControlPlane(t *testing.T) {
+	c := startLoggingCluster(t)
+	proxy, expected := c.connect(t.TempDir(), true), c.readContents()
+	change := catalog.Change{Contents: catalog.Contents{Buckets: map[string]*catalog.Bucket{"other": {Name: "other"}}, LogSequence: expected.LogSequence + 1}}
+	require.NoError(t, c.log.StoreChange(change.LogSequence, change))
+	expected.ApplyChange(&change)
+	waitUntil(t, "the replay", func() bool { return c.readContents().LogSequence == expected.LogSequence })
+	c.waitForContents(proxy, expected)
+}
+
+func TestRolledBackControlPlaneGrantsNoLeaseWhileTheLogIsUnavailable(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	rollBack := c.copyMemberDirectory()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	expected := c.readContents()
+	rollBack()
+	c.isUnavailable.Store(true)
+	proxy := c.connect(t.TempDir(), true)
+	revision := proxy.state.Load().catalogRevision
+	reported, err := proxy.renewLease(replicaPrefix+proxy.instanceID, revision, true)
+	require.NoError(t, err)
+	require.Equal(t, revision, reported)
+	require.False(t, proxy.HasLease())
+
+	c.isUnavailable.Store(false)
+	waitUntil(t, "the replay", func() bool { return c.readContents().LogSequence == expected.LogSequence })
+	c.waitForContents(proxy, expected)
+}
