@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -232,4 +233,21 @@ func TestAcceptedLossOfTheSnapshotKeepsTheRetainedEntries(t *testing.T) {
 			require.Len(t, c.readContents().Buckets, 1+mirror.RetainedEntryCount)
 		})
 	}
+}
+
+func TestSmallEntryOutlastsItsFragments(t *testing.T) {
+	c, ctx := startLossTest(t), t.Context()
+	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
+	require.NoError(t, c.CreateAccessKey(ctx, c.log, GenerateAccessKey("newer")))
+	c.insertBucket(catalog.Bucket{Name: "newer"})
+	expected := c.readContents()
+	c.failEntries(protocol.ErrFewFragments, 1, 2, 3, 4)
+	c.restoreBackup(c.backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
+	require.Equal(t, expected, c.readContents())
+
+	c.insertBucket(catalog.Bucket{Name: "large", Policy: strings.Repeat("x", 1024)})
+	c.failEntries(protocol.ErrFewFragments, 5)
+	c.restoreBackup(c.backup)
+	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 5, Last: c.backupSequence + 5})
 }

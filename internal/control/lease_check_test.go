@@ -1,13 +1,16 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/placement"
 )
 
 // startLeasedClient returns a proxy whose control plane renews its lease and delivers no change. It requires a synctest bubble.
@@ -87,4 +90,18 @@ func TestRolledBackControlPlaneGrantsNoLeaseWhileTheLogIsUnavailable(t *testing.
 	c.isUnavailable.Store(false)
 	waitUntil(t, "the replay", func() bool { return c.readContents().LogSequence == expected.LogSequence })
 	c.waitForContents(proxy, expected)
+}
+
+func TestChangeOfTheMapCancelsNoReloadOfTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proxy := newDisconnectedClient(nil, catalog.NewContents())
+		proxy.options.WithCatalog, proxy.refreshRequests = true, make(chan struct{}, 1)
+		watchCtx, restartWatch := context.WithCancel(t.Context())
+		go proxy.serveRefreshRequests(watchCtx, restartWatch)
+		proxy.RequestRefresh()
+		synctest.Wait()
+		proxy.adoptLaterMap(&placement.Map{Version: 2, ClusterVersion: format.Latest})
+		time.Sleep(2 * refreshDelay)
+		require.Error(t, watchCtx.Err())
+	})
 }

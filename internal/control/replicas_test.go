@@ -65,6 +65,7 @@ func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 	require.NoError(t, c.flushOutbox(t.Context(), c.log)) // The start of the log changes the revision.
 	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
 	replica := c.connect(t.TempDir(), false)
+	replica.logCheckEnd.Store(replica.readClocks().addDuration(time.Hour))
 	for _, reportedRevision := range []int64{revision - 1, revision} {
 		_, err := replica.renewLease(replicaPrefix+"test", reportedRevision, true)
 		require.NoError(t, err)
@@ -78,6 +79,7 @@ func TestLeaseEndsByEitherClock(t *testing.T) {
 	require.NoError(t, c.flushOutbox(t.Context(), c.log)) // The start of the log changes the revision.
 	revision := c.connect(t.TempDir(), true).state.Load().catalogRevision
 	replica := c.connect(t.TempDir(), false)
+	replica.logCheckEnd.Store(replica.readClocks().addDuration(time.Hour))
 	require.WithinDuration(t, time.Now(), time.Unix(0, int64(replica.readClocks().wall)), time.Hour)
 	for name, test := range map[string]struct {
 		elapsed  clockPair

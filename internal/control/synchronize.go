@@ -207,7 +207,11 @@ func (c *Client) serveRefreshRequests(ctx context.Context, restartWatch func()) 
 		case <-c.refreshRequests:
 		}
 		version := c.GetMap().Version
-		if sleep(ctx, refreshDelay) && c.GetMap().Version == version {
+		if !sleep(ctx, refreshDelay) {
+			return
+		}
+		// A new map shows that the watch works, but only a load replaces a catalog that is not from etcd.
+		if current := c.state.Load(); current.clusterMap.Version == version || c.options.WithCatalog && current.catalogRevision == 0 {
 			restartWatch()
 		}
 	}

@@ -118,7 +118,7 @@ func IsSameChange(a, b catalog.Change) bool {
 func (l *Log) writeChange(sequence int64, change catalog.Change, condition *object.Condition) error {
 	content, err := l.encodeChange(change)
 	if err == nil {
-		request := newRecordRequest(object.FormatLogKey(sequence), content, "")
+		request := newRecordRequest(object.FormatLogKey(sequence), content, l.formatMarkerCopy(content))
 		request.Condition = condition
 		_, err = l.store.Put(request)
 	}
@@ -148,6 +148,9 @@ func (l *Log) ReadChange(sequence int64) (*catalog.Change, error) {
 // readChangeRecord returns nil if key does not exist. Its error names the record by description.
 func (l *Log) readChangeRecord(key, description string) (change *catalog.Change, _ error) {
 	content, exists, err := readRecord(l.store, key)
+	if err != nil && key != object.LogSnapshotKey {
+		content, exists = l.readMarkerCopy(key)
+	}
 	if exists {
 		err = json.Unmarshal(content, &change)
 	}
