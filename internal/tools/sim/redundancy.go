@@ -13,6 +13,9 @@ const landingTolerance = 4
 // holder counts once it has stored the epoch of its slot, before which it may drop what it has. A damaged
 // copy elsewhere remains a loss, because a move can make it a home fragment before anybody has read it.
 func (c *cluster) raiseTolerance(put *clientRequest) {
+	if put.rivalVersions != nil && !put.isCommitSent {
+		return // The fragments of one attempt to complete an upload promise nothing about those of another.
+	}
 	var homeCounts [stripeCount]int
 	for _, s := range c.servers {
 		for _, f := range s.records[put.key.index].Fragments {

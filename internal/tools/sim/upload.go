@@ -445,16 +445,17 @@ func (s *server) linkFragment(call *call) bool {
 		landed.Sources = []protocol.Source{{Key: part.key.name, Version: part.version.ID}}
 		landed.Data = addDamage(landed.Data, getDamage(c.payloads[f.Location.Offset]))
 		if isCorrupt(landed.Data) {
-			s.appendToLog(logEntry{apply: func() { s.chargeLinkedDamage(c.getRequest(landed.Version), part, f.Location.Offset) }})
+			s.appendToLog(logEntry{apply: func() { s.chargeLinkedDamage(landed.Version, part, f.Location.Offset) }})
 		}
 		return true
 	}
 	return false
 }
 
-// chargeLinkedDamage makes the damage that the payload of part at offset has had since write began a loss
-// of write too, because a link shares the bytes of its part.
-func (s *server) chargeLinkedDamage(write, part *clientRequest, offset uint32) {
+// chargeLinkedDamage makes the damage that the payload of part at offset has had since the write of version
+// began a loss of that write too, because a link shares the bytes of its part.
+func (s *server) chargeLinkedDamage(version protocol.VersionID, part *clientRequest, offset uint32) {
+	write := s.cluster.getRequest(version)
 	c, recent := s.cluster, loss{put: write}
 	for stripe := range stripeCount {
 		if corruptedAt, isCorrupted := c.corruptedAt[chunkID{offset, stripe}]; isCorrupted && corruptedAt >= write.started {
@@ -464,7 +465,7 @@ func (s *server) chargeLinkedDamage(write, part *clientRequest, offset uint32) {
 	if part.mayBeLost || !part.mayBecomeCurrent() {
 		write.mayBeLost, write.key.mayBeUnreadable = true, true
 	}
-	if s.records[write.key.index].GetHeld(write.version.ID) == 0 {
+	if s.records[write.key.index].GetHeld(version) == 0 {
 		c.destroyData([]loss{recent}, func() {})
 	}
 	if !c.isScrubDisabled {
