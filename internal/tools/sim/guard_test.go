@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 //mutation:requires a finished ballot ends a guard
@@ -134,7 +132,8 @@ func TestClockStepExposesNoTagsBeforeAnExpiry(t *testing.T) {
 }
 
 // A server loses the only marker of a failed update, and gets that disk back while the tombstone of an interrupted expiry is chosen.
-func TestKnownIssueOldDiskExposesTagsBeforeAnExpiry(t *testing.T) {
+// The guarantees state this limit.
+func TestOldDiskShowsOnlyUnacknowledgedTagsBeforeAnExpiry(t *testing.T) {
 	runScript(t, func(s *script) {
 		update := s.interrupt(requestUpdateTags, allSlots, span(0, 0))
 		withMarker := s.now
@@ -155,9 +154,9 @@ func TestKnownIssueOldDiskExposesTagsBeforeAnExpiry(t *testing.T) {
 		ballots.discard()
 		s.wait(2 * time.Minute)
 		later := s.begin(1, requestHead)
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) {
-			assert.False(t, head.observedValues[protocol.RegisterTags] == update.id && later.outcome == outcomeNotFound)
-		})
+		require.Equal(s.t, outcomeDisconnected, update.outcome)
+		s.requireState(head, s.v1, update)
+		s.requireOutcome(later, outcomeNotFound)
 		s.key.history = nil // It is not linearizable for the same reason.
 	})
 }

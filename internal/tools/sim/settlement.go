@@ -57,25 +57,25 @@ func (r *clientRequest) findUnsettledReason() string {
 	return ""
 }
 
-// findPromisingVoters returns the slots that have answered the last prepare of r as voters. It includes a slot whose
-// reply r could have awaited. Only the latest call of a slot counts, because a proposer repeats a prepare whose reply
-// may be from an earlier boot.
+// findPromisingVoters returns the slots that have answered their last request of the last prepare of r as voters. It includes
+// a slot whose reply r could have awaited, because it was prompt and r had not reached its reply timeout.
 func (r *clientRequest) findPromisingVoters() (voters protocol.SlotSet) {
-	var promise *protocol.Ballot
+	var accept *call
 	var examined protocol.SlotSet
 	for _, call := range slices.Backward(r.driver.calls) {
 		ballot := call.request.Consensus
-		if call.request.Kind != protocol.RequestBallot || ballot.Accepted == ballot.Promise || call.isRerouted || examined.Contains(call.slot) {
-			continue
-		}
-		examined.Add(call.slot)
-		if promise == nil {
-			promise = &ballot.Promise
-		}
-		isAnswered := call.isResolved && call.status == protocol.StatusOK && call.resolvedAt-call.sentAt <= maxPromptLatency
-		isAwaitable := !call.isResolved && !call.isUnsent && r.cluster.now-call.sentAt <= maxPromptLatency && r.cluster.now-r.started < replyTimeout-maxPromptLatency
-		if ballot.Promise == *promise && (isAnswered || isAwaitable) && r.wasVoterSince(call.slot, call.sentAt) {
-			voters.Add(call.slot)
+		switch {
+		case call.request.Kind != protocol.RequestBallot, call.isRerouted:
+		case ballot.Accepted == ballot.Promise && (accept == nil || ballot.Promise == accept.request.Consensus.Promise):
+			accept = call
+		case accept != nil && ballot.Promise == accept.request.Consensus.Promise && !examined.Contains(call.slot):
+			examined.Add(call.slot)
+			isGranted := !call.isUnsent && call.isResolved && call.status == protocol.StatusOK
+			isAnswered := isGranted && call.resolvedAt <= accept.sentAt
+			isAwaitable := isGranted && call.resolvedAt-call.sentAt <= maxPromptLatency && accept.sentAt-r.started < replyTimeout-maxPromptLatency
+			if (isAnswered || isAwaitable) && r.wasVoterSince(call.slot, call.sentAt) {
+				voters.Add(call.slot)
+			}
 		}
 	}
 	return voters &^ r.driver.joining

@@ -72,6 +72,18 @@ func TestOldDiskReplacesNoRetriedCompletion(t *testing.T) {
 	})
 }
 
+// This is the limit that the guarantees state. The replies equal those after an acknowledged DELETE and five rollbacks.
+func TestOldDiskReplacesARetriedCompletionIfNoServerVotes(t *testing.T) {
+	runUploadScript(t, func(s *script, u *upload) {
+		s.decideWithoutCommit()
+		_, withMarker := s.loseOnlyMarker(requestDelete)
+		s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+		u.currentAttempts = nil // This disables the check that the retry is not replaced.
+		s.restartTenWithOldDisk(withMarker)
+		s.requireOutcome(s.begin(0, requestHead), outcomeNotFound)
+	})
+}
+
 // passClaim returns an acknowledged conditional PUT that sorts above the position of an interrupted completion.
 func (s *script) passClaim() *clientRequest {
 	base := s.put()
