@@ -66,3 +66,30 @@ With 8 clients on one key, 504 of 3,961 swaps succeeded in 6 s, the others got 4
 Other operations get no new message or field. Their state IDs grow by 8 bytes in memory. The mix `get=80,put=12,tag=20` at 3,000 operations/s, on 14 servers
 in memory and 8 cores, took 1,349 CPU-µs per operation before and 1,364 after, as the means of 10 alternating runs. That is 1.1% more, but the runs range from
 1,223 to 1,448, so the 95% interval is about ±5% and does not prove the target of 2%. The fastest of 8 runs of `BenchmarkHealthyRead` took 3,478 ns before and 3,207 after.
+
+## Simpler rules that fail
+
+Each row is a script in `internal/tools/sim/conditional_test.go`, which fails without its rule.
+
+| Variant | Counterexample |
+|---|---|
+| An ordinary timestamp | A PUT is acknowledged between check and commit, sorts lower, and is overwritten |
+| The marker as the accept; or a lock that expires | A's marker reaches one slot and B misses it. Both succeed on one base. |
+| No step 3 | A commits between B's check and prepare, and its proposal is dropped. Both succeed. |
+| 412 whenever a retry finds another version | B has finished A's proposal, and A is told that it failed |
+| Five promises; or ignoring a proposal that few of them show | A has 9 accepts. The other five promise B. One of them loses its disk and accepts A. |
+| Dropping a proposal under any newer marker | An unfinished PUT on 6 slots erases chosen A there. B's read misses that PUT, and B is chosen too. |
+| Promises that catch-up does not restore | A lower ballot is chosen later, and an abandoned higher one then replaces it |
+| A tombstone and no record as different bases | Two creates succeed while the tombstone is being reclaimed |
+| Floors that rise without the survey | A failed PUT below the floor is written back and read, and a create then overwrites it |
+
+## Cost
+
+| | Requests | Round trips | Synced rounds |
+|---|---|---|---|
+| PUT | 42, and 14 confirms | 3 | 3 |
+| Conditional PUT | 61, and 14 confirms | 4 | 3 |
+| 412 at step 1 | 5 | 1 | 0 |
+
+Beside PUTs without reservations at the same rate, a conditional PUT took 1.5 times as long at the median and 1.4 to 1.5 times at p99, in three runs of
+`ecstore bench --keys 5000 --mix put=1,put-if=1 --write-skew 0 --rate 1000 --duration 8s` on `ecstore dev --nodes 14 --proxies 2`, with 16 cores and one disk. [Timings](../docs/s3-timings.md#conditional-put) has other sizes and contention.

@@ -230,4 +230,4 @@ idioms. None was merged.
 ## Left as it is
 
 - A failed unconditional write that no reply has shown can replace a conditional one of any later time. That is linearizable, since the failed write has no end, but the 1 s bound
-  does not cover it. A timestamp from the clock is the first of the [rules that fail](../docs/design/conditional-writes.md#simpler-rules-that-fail). Only the design pages said so; the S3 page now does too.
+  does not cover it. A timestamp from the clock is the first of the [rules that fail](conditional-writes.md#simpler-rules-that-fail). Only the design pages said so; the S3 page now does too.

@@ -42,3 +42,10 @@ The waiting client must be served.
 
 **Check.** It holds, unless the balancer probes its own client before it forwards the acknowledgement, which no HTTP balancer does. The check was made by the author of
 [the probes' present design](one-probe.md) (a model), who had not written the argument. `TestChangeWhoseLoadBalancerMissesTheDisconnectionFollowsALaterPut` pins the limit.
+
+## A replaced disk returns with a failed change
+
+**Argument.** A disk that holds the only marker of a failed PUT, DELETE or tag update is outside the cluster when a conditional write or an expiry looks for that marker. When it returns, ten restarted
+servers can send the same replies as after an acknowledged write and five rollbacks. [Settlement](settlement.md#the-disk-that-returns) has the whole argument.
+
+**Check.** The argument is by the author of that code, and has had no second reader.

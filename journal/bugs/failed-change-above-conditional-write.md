@@ -10,7 +10,7 @@
 
 **Cause.** A conditional version C sorts directly after its base, so below the failed version F. The first rules withheld F only with a proof that it was uncommitted. Without one, F won.
 
-**Fix.** The default is reversed ([rules](../../docs/design/conditional-writes.md#failed-changes)). C's marker is a fence: its server refuses F, and C is acknowledged only with 5 fences, so F never reaches 10 servers.
+**Fix.** The default is reversed ([rules](../../docs/formats/fences.md), which [settlement](../settlement.md) has replaced at cluster version 4). C's marker is a fence: its server refuses F, and C is acknowledged only with 5 fences, so F never reaches 10 servers.
 A read that sees a fence waits for the proof or answers 503. The proposer also commits an F that restarted servers show.
 
 **Cost.** No round and no fsync. The commit records of format 3 have 2 more bytes, because the store logs a commit before it applies it, and a replay must refuse the same ones.

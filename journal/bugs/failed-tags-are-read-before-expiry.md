@@ -12,10 +12,11 @@ The simulator's refusal check did not know that rule at first, and failed 2 of 2
 
 **Test.** `TestExpiryYieldsToTheHiddenMarkersOfAnUpdate`, with a mutant. [A step of the clocks](clock-step-exposes-tags.md) needed a further rule.
 
-## Open: an old disk brings the marker back
+## A limit: an old disk brings the marker back
 
 A server has the only marker of a failed update, loses it with its disk, and gets that disk back after all 14 slots have promised. If the expiry is interrupted and its resolution is delayed,
-repair spreads the marker, and a read returns its tags before the tombstone is committed. `TestKnownIssueOldDiskExposesTagsBeforeAnExpiry` shows that in the simulator. No acknowledged update is lost.
+repair spreads the marker, and a read returns its tags before the tombstone is committed. `TestOldDiskShowsOnlyUnacknowledgedTagsBeforeAnExpiry` shows that in the simulator. No acknowledged update is lost.
+The guarantees state it, for the reason in [settlement](../settlement.md#the-disk-that-returns).
 
 The proposer cannot prevent it, because no reachable disk has the marker when it decides. Only the servers could refuse it.
 

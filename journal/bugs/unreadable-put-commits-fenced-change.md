@@ -11,9 +11,11 @@ The same happened without a visible fence, if the confirms of C were lost and it
 **Fix.** An unconfirmed, unconditional version that has 10 holders only together with newer markers is undecidable if it is fenced or lacks a quorum of votes.
 Unless it can take a newer version, repair then has no target and removes no marker. No format changes.
 
-**Cost.** The key answers 503 until the fragments of P return, or it is overwritten: `TestKnownIssueUnreadablePutBesideFencedChangeBlocksKey`. Repair meanwhile rebuilds no fragment of the key, and does not count it among the unfound objects.
+**Cost.** The key answers 503 until the fragments of P return, or it is overwritten. Repair meanwhile rebuilds no fragment of the key, and does not count it among the unfound objects.
 
 **Why not return C.** The markers are the same if F was acknowledged by the first 10 slots, C failed on the other 4, and P replaced 6 markers of F.
 The third test below builds that state, and requires that the markers of F stay.
+
+**At cluster version 4** the state does not arise, because [settlement](../settlement.md) refuses C: `TestKeyIsReadableAfterAnUnreadablePutBesideAFailedChange`.
 
 **Tests.** `TestUnreadablePutCommitsNoFencedChange`, `TestUnreadablePutCommitsNoChangeWithUnreachableFences` and `TestUnreadablePutRevertsNoAcknowledgedFencedChange`, each with a mutant.

@@ -1,0 +1,88 @@
+# Settlement of failed changes
+
+## Problem
+
+A PUT or DELETE F fails with its marker on a few servers. A conditional write C then replaces the current version B. C sorts directly after B, and so below F.
+[Fences](bugs/failed-change-above-conditional-write.md) let C succeed, and left it to every later read to keep F out. That took nine rules in servers, reads and repair, and three bugs stayed open:
+[a slow read returned F](bugs/slow-read-returns-a-fenced-change.md), and two states kept a key at 503 until it was overwritten ([one of them](bugs/unreadable-put-commits-fenced-change.md)).
+All begin with a C that has succeeded while F was undecided.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More rules for fences | Each earlier rule had exposed the next case |
+| C always sorts above the reservation | A hidden F can be read between the check and the commit |
+| Settle F, and leave C directly after B | Linearizability would need nothing further. But a disk that returns with F at any later time would replace an acknowledged C, unless reads kept the rules of fences. |
+| **Settle F, and sort C above it** | Chosen. [The rules](../docs/design/conditional-writes.md#failed-changes) |
+| A writer that has sent no marker withdraws its reservation | Not built. A server keeps only the highest reservation, so the withdrawal would also hide an earlier failed change. |
+
+A prototype in the simulator took one prepare, and required boots and reservations that were two deadlines old. Two prepares need only one deadline, which halves the refusal. They need no condition on the
+boots either: a voter has waited a deadline since its start, so every write-back of a marker that it has lost has ended before the second prepare is sent.
+
+## What the prototype had missed
+
+Its 50,000 seeds had passed. Reading the code for multipart uploads showed that a retried completion commits the old position of its claim, which can lie between B and C.
+
+- A retry after C found a newer version, and concluded that it had taken effect just before it. The client got 200 for an object that never existed, and C's condition had not seen it.
+- A retry during C's ballot could commit between the check and C.
+
+The second prepare therefore stores a write floor for the key, and a version records the first timestamp of its lineage. A first plan had only the floor. A passed claim would then have been
+indistinguishable from a published one, so the upload would have ended with `NoSuchUpload` and its parts been deleted.
+
+## A bug that only real processes showed
+
+The wait for a running writer first ended at the reply timeout. The real driver fires that as soon as no healthy server owes a reply, which is always true while an operation sleeps. The simulator's driver does not.
+Beside two writers of plain PUTs, 36 of 1,285 conditional PUTs got 503 within 60 ms. The wait now adds up its own sleeps, and `TestConditionalPutSettlesAFailedDelete` checks it against the real driver.
+
+## Cost
+
+A change that meets no reservation above its base sends the same messages as before. A conditional version is 16 bytes larger. A server keeps the time of each reservation in memory for 5 to 10 s.
+
+The simulator ran 120 PUTs with `If-Match: *` for each row, with 0.1 to 0.3 ms for each message and up to 1 ms for an fsync. The failed PUT had no marker and was 6 s old.
+
+| Situation | Version 3: successes, median | Version 4 |
+|---|---|---|
+| All servers up | 120, 5.2 ms | 120, 5.2 ms |
+| All up, beside a writer of plain PUTs | 120, 5.7 ms | 120, 5.7 ms |
+| All up, after a failed PUT | 120, 347 ms | 120, 6.6 ms |
+| One server down | 120, 5.2 ms | 120, 5.2 ms |
+| One down, beside a writer of plain PUTs | 120, 5.7 ms | 120, 5.7 ms |
+| One down, after a failed PUT and a failed DELETE | 120, 347 ms | **0**, refused after 3.9 ms |
+
+Seeds 5000000000 to 5000003999 ran once at each version. Under their dense faults, 4,988 of 13,574 conditional changes succeeded at version 3 and 4,828 of 13,583 at version 4, which is 3.2% fewer.
+Of the refusals at version 4, 110 were for a missing voter and 8 for a deadline that had not passed.
+
+Real processes gave the same picture: 14 servers on one machine, and four clients that each sent PUTs with `If-Match: *` to a key of their own for 3 to 4 s. Commit ba600c4 and the new code ran alternately, twice each.
+Other programs kept the load average between 40 and 120 on 32 cores, so the medians show only the order of magnitude. The failed PUT was that of a proxy which was killed after its reservation.
+
+| Situation | ba600c4: refusals, medians | With settlement |
+|---|---|---|
+| All servers up | 0 of 6,575; 4.5 and 3.9 ms | 0 of 6,646; 4.3 and 4.7 ms |
+| All up, two writers of plain PUTs for each key | 0 of 3,089; 11.0 and 7.8 ms | 0 of 3,344; 8.3 and 9.9 ms |
+| One server killed | 0 of 4,920; 7.3 and 5.5 ms | 0 of 4,290; 9.4 and 4.2 ms |
+| One killed, two writers of plain PUTs | 0 of 3,385; 8.6 and 8.7 ms | 0 of 1,643; 25.9 and 12.9 ms |
+| One killed, after a failed PUT | 0 of 3,554; 6.8 and 5.3 ms | **All 3,598**; 7.5 and 5.1 ms |
+| All up: first success after a failed PUT | 0.7 s | 5.2 s, after two refusals |
+| First success after the restart of that server | At once | 6.0 to 8.6 s, once it has caught up |
+
+The fourth row was slower in both runs. The simulator shows no difference there, so it should be measured again on an idle machine. No plain PUT failed in any run.
+
+## The disk that returns
+
+All markers of F are on disks that were replaced. The 14 present servers lack them, so the settlement is right about everything that it can see. Then such a disk is put back.
+
+- After C's commit, F is an old version. Nothing happens.
+- Before that commit, the write floor keeps reads and repair from spreading F if five voters lack it. But a read that reaches only ten restarted servers, one of which has F, returns F. So can a slow read that has F among
+  its five votes, and then counts the markers of C for it. C follows although its condition was checked against B. C is pending on F too, so no acknowledged successor of F is replaced.
+- A retried completion cannot move above F. The same read of ten restarted servers makes F replace it, at any time until repair has removed the returned marker.
+
+**Why this stays.** Before C has stored anything, the ten replies equal those after an acknowledged F and five rollbacks, so the read must return F. Once C has succeeded, it must not. C's messages arrive one at a time, and its proxy can die after any of them.
+Take a state in which one to four of the ten show a record of C. If the read returns B, it is wrong when that record was incomplete, F was then committed and read through other servers, and five of those were rolled back.
+If it returns F, it is wrong when the record was complete and the others lost it. A rollback of five servers can erase whatever the first read stores to tell these apart. So the read must refuse, or run a ballot, which the 28 requests do not allow.
+A refusal of a version that can be rebuilt, lasting until an overwrite, is what fences did. The choice is between that and this case, and this case needs an operator to put back a replaced disk.
+The argument is informal, and has not been checked by a model checker.
+
+The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-expiry.md) are the same case, with a metadata update as F.
+
+**Tests.** `settlement_test.go` and `upload_settlement_test.go` in the simulator have a script and a mutant for each rule. `TestPassingProposalReplacesNoSuccessorOfTheFailedPut` and `TestOldDiskReplacesARetriedCompletionIfNoServerVotes` show the two limits.
