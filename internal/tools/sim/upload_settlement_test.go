@@ -84,11 +84,17 @@ func TestOldDiskReplacesARetriedCompletionIfNoServerVotes(t *testing.T) {
 	})
 }
 
-// passClaim returns an acknowledged conditional PUT that sorts above the position of an interrupted completion.
-func (s *script) passClaim() *clientRequest {
-	base := s.put()
+// leaveExpiredClaim writes base, interrupts a completion after its reservation, and returns once that has expired.
+func (s *script) leaveExpiredClaim() (base *clientRequest) {
+	base = s.put()
 	s.decideWithoutCommit()
 	s.wait(reservationLifetime)
+	return base
+}
+
+// passClaim returns an acknowledged conditional PUT that sorts above the position of an interrupted completion.
+func (s *script) passClaim() *clientRequest {
+	base := s.leaveExpiredClaim()
 	return s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
 }
 
@@ -134,9 +140,7 @@ func TestSettlementAboveAnOverwriteRepublishesNoCompletion(t *testing.T) {
 //mutation:requires a reservation below the write floor of its key does not count
 func TestCompletionIsRetriedBetweenASettlementAndItsCommit(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		base := s.put()
-		s.decideWithoutCommit()
-		s.wait(reservationLifetime)
+		base := s.leaveExpiredClaim()
 		accepts := s.hold(ofKey(s.key, acceptsTo(allSlots)))
 		swap := s.beginIf(1, requestPut, base)
 		retry := s.sendRequest(0, u.newCompletion(true))
@@ -153,9 +157,7 @@ func TestCompletionIsRetriedBetweenASettlementAndItsCommit(t *testing.T) {
 //mutation:requires a settlement outlasts the writer
 func TestRepeatedReservationStopsASettlement(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		base := s.put()
-		s.decideWithoutCommit()
-		s.wait(reservationLifetime)
+		base := s.leaveExpiredClaim()
 		floors, commits := s.hold(floorsTo(allSlots)), s.hold(s.via(0, commitsOf(s.key)))
 		swap := s.beginIf(1, requestPut, base)
 		retry := s.sendRequest(0, u.newCompletion(true))
@@ -171,9 +173,7 @@ func TestRepeatedReservationStopsASettlement(t *testing.T) {
 // The proposer dies after it has stored the write floor. Repair must collect the fragments before the claim can end.
 func TestCompletionIsRetriedAfterAnInterruptedSettlement(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
-		base := s.put()
-		s.decideWithoutCommit()
-		s.wait(reservationLifetime)
+		base := s.leaveExpiredClaim()
 		accepts := s.hold(acceptsTo(allSlots))
 		s.beginIf(1, requestPut, base)
 		s.crashProxy(1)
