@@ -53,7 +53,54 @@ entry for the end of the log, so deleting one silently hides the revocations aft
 
 Each flush deletes what has left the last 256, oldest first, and rewrites the snapshot only if that lacks one of those: once per 256 changes. A failure
 fails no change, so that an unavailable partition cannot delay a revocation; the next flush walks back to the first missing entry.
-A series that `resume --force` abandons keeps its last 256 entries.
+A series that ends with an accepted loss keeps its last 256 entries.
+
+## One history
+
+Five known issues lost changes or revived keys after a restore. Each had been narrowed by a special case: a second copy in the proxy's
+memory, checkpoints for skipped series, a check of the backup, and a second application of a series' checkpoint.
+They had one cause. `control resume --force` began a series in etcd alone, so two control planes could give one number different contents.
+[The map](one-history.md) had the same defect, and that entry compares the designs.
+
+Three rules replaced the special cases. [The design page](../docs/design/catalog.md) explains them.
+
+| Rule | What it costs |
+|---|---|
+| Only `repair accept-loss` skips entries, and it stores the result in the log first | Proxies answer 503 while both the replay and the end of the log are unavailable |
+| A lease does not replace the log | 2 metadata reads a second for each proxy, which are 10 backend requests. An idle proxy used 13 ms of CPU a second instead of 1.4, in one run of 30 s on a busy machine |
+| Version 4 rebuilds each copy of an older format from the log | The upgrade waits for a snapshot. A proxy that is cut off from the control plane at that moment answers 503 until it has read the log |
+
+### What the first design missed
+
+- **A failed comparison cannot always be ignored.** The seeded test started a member on an old directory and a proxy on an old cache while the log was unavailable,
+  and the proxy [accepted a revoked key](bugs/lease-outlasts-a-revocation.md). A lease now begins only after a probe.
+- **A later entry need not mean that the proxy is behind.** Every change is in the log before it is in etcd. Dropping the lease at once would stop all proxies for one
+  reserved entry that is unreadable. The proxy asks etcd about the next entry, and acts alone only on a second one that its watch has not delivered within 0.5 s.
+- **Accepting a loss can shorten the log.** An entry that only the lost disks knew of reads as missing afterwards, and any proxy would finish the replay there, and reuse its number.
+  The command therefore holds the replay first. It does so with the key of the upload period, which the previous release honors too.
+- **The search of 64 numbers cannot cross a lost snapshot.** The command lists the log instead. On real processes that listing failed for good at an entry
+  whose marker could not be committed, so an unresolved key counts as an entry.
+- **A checkpoint drops the secrets of later keys.** A replay from the start lost them after a change of the cluster secret, so it takes them from the file at its end.
+- **A member's directory is an old copy too.** The upload of a map of version 4 over an older one starts a replay of the whole log.
+
+### Small entries in the marker
+
+Every holder has an object's attributes, so an entry that is also stored there needs a quorum of markers instead of 10 fragments.
+The test lost 6 of 14 disks, the control plane and all proxy caches, after six new buckets. Each variant ran three times on real processes, with the same result each time.
+
+| Variant | Buckets kept | Lifecycle rules | Service returns |
+|---|---|---|---|
+| Fragments only | 3 of 6 | Removed | After `accept-loss` |
+| **Also in the marker** | 6 of 6 | Kept | Before `accept-loss` |
+
+The markers use the reserve of a full server. A full store of 32 MiB accepted this many entries without any trimming, in two runs:
+
+| Bytes in the marker | 0 | 100, as for a revocation | 512 | 1,024 |
+|---|---|---|---|---|
+| Entries | 3,275 and 3,966 | 2,653 and 2,859 | 1,445 and 1,501 | 811 and 890 |
+
+The limit is 512 bytes, which covers a revocation, a new key and a bucket without a large policy, and leaves several times the 256 entries that the log retains.
+The copy does not help if the marker itself is on too few servers to be committed.
 
 ## Unknown names
 

@@ -26,4 +26,4 @@ These are single runs through two proxies, on a machine that other work saturate
 - A repeated probe fails at a round trip above 1 s. Some limit is needed, because the proxy cannot tell a slow client from one that has left, and each of those blocks the catalog for that time.
 
 **Tests.** `TestContendedBucketIsMarkedAndDeletedWithThreeProbes`, `TestTakeoverDuringARepeatedProbeOutdatesIt`, `TestClientIsCheckedAfterARepeatedProbe`.
-Expected failures: `TestKnownIssueContendedBucketChangeExhaustsProbesAtVersion2`, `TestKnownIssueContendedBucketChangeNeedsARoundTripBelowOneSecond`.
+The case of cluster version 2 ended with the operation at that version. Expected failure: `TestKnownIssueContendedBucketChangeNeedsARoundTripBelowOneSecond`.

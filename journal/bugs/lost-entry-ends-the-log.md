@@ -14,4 +14,4 @@ looks at the next 64 entries and fails if one exists. With `--force` it applies 
 
 **Limit.** A change whose entry, control plane and proxies' copies are all lost exists nowhere. If it was the last one, nothing shows that.
 
-**Tests.** `TestRestoreDoesNotEndAtALostEntry`, `TestAcceptedLossLeavesNoGapInTheLog`.
+**Tests.** `TestRestoreDoesNotEndAtAMissingEntry`, `TestAcceptedLossLeavesNoGapInTheLog`.

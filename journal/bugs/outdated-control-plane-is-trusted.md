@@ -16,5 +16,5 @@ version 3, a member makes its directory unusable for the two older releases.
 
 **Limit.** [Two control planes](two-control-planes-assign-one-epoch.md) of one generation, and a [forced resume](forced-resume-abandons-changes.md).
 
-**Tests.** `TestRolledBackControlPlane*`, `TestSecondControlPlaneOverwritesNoEntry`, `TestSecondForcedReplayKeepsTheChangesAfterTheFirst`, `TestMemberThatMissedARestoreStops`,
+**Tests.** `TestRolledBackControlPlane*`, `TestSecondControlPlaneOverwritesNoEntry`, `TestMemberThatMissedARestoreStops`,
 `TestOlderReleaseCannotStartAnUpgradedMember`.

@@ -6,8 +6,10 @@
 
 **Cause.** The proxy relied on its probes for any backup at the start of a series. The log has neither that series nor the backup's unlogged revocations, so it confirmed the old copy.
 
-**Fix.** The backup's sequence counts as a known change if it has any such revocation. A first version required the key in the proxy's copy, and missed a key that the proxy then read from the log.
+**First fix.** The backup's sequence counts as a known change if it has any such revocation. A first version required the key in the proxy's copy, and missed a key that the proxy then read from the log.
 
-**Cost.** Each proxy answers 503 to all keys until a restore completes, also if the revocation was part of a rehearsal: the two backups cannot be distinguished.
+**Its cost.** Each proxy answers 503 to all keys until a restore completes, also if the revocation was part of a rehearsal: the two backups cannot be distinguished.
 
-**Test.** `TestProxyDoesNotServeAKeyThatARefusedBackupRevokes`, `TestProxyDoesNotServeALaterKeyThatARefusedBackupRevokes`.
+**Fix.** That special case was deleted with [the rules against a second history](../catalog-log.md#one-history). A rehearsal has another cluster ID, and the number and the unlogged revocations in a file of an earlier release are ignored.
+
+**Test.** `TestProxyUploadsItsCopyOverTheBackupOfARehearsal`.

@@ -16,5 +16,5 @@ It does the same if it has a log but a map of version 1. A revocation and a chan
 take 2 s, and a proxy without a lease holds its requests until it has looked for the next entry within the last 2 s. A shorter wait while all known proxies confirm would miss one that has started from its cache.
 A read of the log per request would put one partition on the path of every read during an outage.
 
-**Tests.** `TestProxyRefusesWhileItCannotReadAKnownChangeOfTheCatalog`, `TestProxyWithoutTheControlPlaneGetsTheMapFromTheServers`, `TestProxyThatKnowsOfTheLogRefusesAtVersion1`,
+**Tests.** `TestProxyRefusesWhileItCannotReadAKnownChangeOfTheCatalog`, `TestProxyWithoutTheControlPlaneGetsTheMapFromTheServers`, `TestProxyRefusesLookupsBelowVersion3`,
 `TestRevocationWaitsForTheProxies`, `TestRevocationHoldsAtOnceOnAProxyThatStaysCutOff`, `TestResumedProxyLooksAtTheLogBeforeItAcceptsAKey`.

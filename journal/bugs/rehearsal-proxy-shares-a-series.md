@@ -6,8 +6,10 @@
 
 **Cause.** Both restores began the same series with different contents, and a probe compared only numbers.
 
-**Fix.** While a proxy's copy is at the start of a later series and not from the current control plane, each probe first applies the log's checkpoint, or the snapshot after a trim. The proxy's unlogged revocations stay in effect.
+**First fix.** While a proxy's copy is at the start of a later series and not from the current control plane, each probe first applies the log's checkpoint, or the snapshot after a trim. The proxy's unlogged revocations stay in effect.
 
-**Cost.** In that state each probe reads the whole checkpoint, the lookahead is off, and the proxy answers 503 while the checkpoint is unreadable.
+**Its cost.** In that state each probe reads the whole checkpoint, the lookahead is off, and the proxy answers 503 while the checkpoint is unreadable.
 
-**Test.** `TestProbeReplacesACachedSeriesStartByTheCheckpoint`.
+**Fix.** That special case was deleted with [the rules against a second history](../catalog-log.md#one-history). A rehearsal has another cluster ID, and the number and the unlogged revocations in a file of an earlier release are ignored.
+
+**Test.** `TestProxyWithoutTheControlPlaneRebuildsACacheOfVersion3`.

@@ -10,11 +10,11 @@
 
 **Cost.** A member that has missed a real restore runs until it reaches a server of the later generation. One gRPC header, and one more read per probe after a forced resume.
 
-**Tests.** `TestProxyOfARehearsalStopsNoMember`, `TestCatalogOfARehearsalIsNotConfirmed`.
+**Tests.** `TestProxyOfARehearsalStopsNoMember`, `TestCatalogOfARehearsalIsNotConfirmedAtVersion3`.
 
 ## During a real restore
 
 Another tester (a model) showed this on real processes, and that the next restore adopted the rehearsal's catalog, because its number was higher: a revoked key worked, and a bucket was lost.
-A member now refuses such a proxy during a restore too, and a copy whose series the log lacks is discarded instead of uploaded. `TestRestoreAdoptsNothingFromTheProxyOfARehearsal` shows it.
+A member now refuses such a proxy during a restore too, and a copy whose series the log lacks is discarded instead of uploaded. `TestCacheOfVersion3IsNotUploaded` shows it.
 
 Such a proxy could also [upload its map](diverged-map-replaces-the-real-one.md).
