@@ -85,6 +85,7 @@ func (c *lossTest) acceptLoss(loss *Loss) error {
 func (c *lossTest) requireSkippedEntries(expected ...mirror.SequenceRange) {
 	loss := new(Loss)
 	require.NoError(c.t, c.acceptLoss(loss))
+	require.NotNil(c.t, loss.Catalog, "the replay has needed no accepted loss")
 	require.Equal(c.t, expected, loss.Catalog.SkippedEntries)
 	current, err := c.readCurrentContents(c.t.Context())
 	require.NoError(c.t, err)
@@ -147,8 +148,8 @@ func TestRestoreDoesNotEndAtAMissingEntry(t *testing.T) {
 
 func TestEntryThatMayRecoverIsNotSkipped(t *testing.T) {
 	for expectedError, prepare := range map[string]func(*lossTest, *Loss){
-		errReadTimeout.Error(): func(c *lossTest, _ *Loss) { c.failEntries(protocol.ErrDeadline, 1) },
-		"waits for storage-3":  func(c *lossTest, _ *Loss) { c.servers[3].stop() },
+		"a server is slow":    func(c *lossTest, _ *Loss) { c.failEntries(protocol.ErrDeadline, 1) },
+		"waits for storage-3": func(c *lossTest, _ *Loss) { c.servers[3].stop() },
 		"because of a partition": func(_ *lossTest, loss *Loss) {
 			loss.SkippedPartitions, loss.SkipReason = []protocol.PartitionID{1}, "of a partition"
 		},
