@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestRequestsWaitForTheJoinOfTheirSlot(t *testing.T) {
@@ -14,7 +15,7 @@ func TestRequestsWaitForTheJoinOfTheirSlot(t *testing.T) {
 		timeout  time.Duration
 		expected protocol.ReplicaState
 	}{"the join ends": {time.Hour, protocol.ReplicaEmpty}, "the timeout passes": {time.Millisecond, protocol.ReplicaJoining}} {
-		t.Run(name, func(t *testing.T) {
+		virtualtime.Run(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			adopted := make(chan *protocol.Assignment, 1)
 			f.HoldJoiningRequests(test.timeout, func(_ protocol.PartitionID, assignment *protocol.Assignment) { adopted <- assignment })

@@ -48,7 +48,8 @@ func (f *fixture) dialAndSend(data []byte) net.Conn {
 }
 
 func TestStalledRequestDocumentsStayInTheBudget(t *testing.T) {
-	f := newFixture(t)
+	// The first request stays incomplete while the others are sent, which can outlast the default stall timeout.
+	f := newFixture(t, func(config *s3.Config) { config.StallTimeout = time.Hour })
 	element := "<Object><Key>a</Key></Object>" + strings.Repeat(" ", 4100)
 	request := f.encodeSigned("POST", "/tiles?delete", "<Delete><Quiet>true</Quiet>"+strings.Repeat(element, 1000)+"</Delete>")
 	before := measureLiveHeap()
