@@ -248,7 +248,7 @@ ecstore bench --cluster $CLUSTER --rate 4000 --duration 20s --mix get=76,head=4,
 ```
 
 Its history shows the cause. The 13 were changes, sent 1.3 s after the cut ended, at most 2 ms late, and refused in 2 to 29 ms. Their proxy then had 1,537 to 1,670 requests in flight,
-of which 1,361 to 1,549 were late. The generator had caught up, but the backlog was now in the proxy, which shed it as [documented](../docs/operator/overload.md#queues).
+of which 1,361 to 1,549 were late. The generator had caught up, but the backlog was now in the proxy, which shed it as [documented](../docs/design/admission.md#queues).
 The checker permitted the refusal of a late request only, and no proxy can know which those are. The original runs saved no history, so their cause is inferred from the same signature.
 
 | Option | Outcome |

@@ -17,7 +17,7 @@ Choosing the connection once per operation still failed those that began with th
 
 **Cause.** Only memory bounded the fetches in flight, and the link also carries the replies to reads that have timed out.
 
-**Fix.** Such a timeout is a `SlowDown`, and starts a [limit](../../docs/operator/overload.md#tile-reads-on-a-slow-link) that follows the durations of reads.
+**Fix.** Such a timeout is a `SlowDown`, and starts a [limit](../../docs/design/admission.md#tile-reads-on-a-slow-link) that follows the durations of reads.
 A first version started it at any fragment that took 3 s. That would have throttled servers with a constant lag, whose reads all succeed.
 
 **Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 19 to 29 in each later 10 s.

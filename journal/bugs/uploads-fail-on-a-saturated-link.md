@@ -4,7 +4,7 @@
 
 **Cause:** Each upload kept four pieces in flight whatever the link carried. They overflowed the send queue, which counted as a server's failure, or delayed commits beyond the deadline. Acknowledgements waited behind the replies of downloads, and the send queues had no common bound.
 
-**Fix:** Pieces wait for [windows](../../docs/operator/overload.md#uploads-on-a-slow-link) that follow the acknowledgements, downloads have their own connection, and slow servers share one budget. No format changes. It costs one more connection per storage process, a slow start after a pause, and at most 32 MiB in flight per proxy. With all replies 0.9 s late, 40 PUTs of 2 MiB took 9.2 s.
+**Fix:** Pieces wait for [windows](../../docs/design/admission.md#uploads-on-a-slow-link) that follow the acknowledgements, downloads have their own connection, and slow servers share one budget. No format changes. It costs one more connection per storage process, a slow start after a pause, and at most 32 MiB in flight per proxy. With all replies 0.9 s late, 40 PUTs of 2 MiB took 9.2 s.
 
 Three attempts failed. A shared limit that refused the pieces of healthy servers still lost half of the uploads at 1 Gbit/s. Counting a server's backlog by its window missed the bytes that the window had given up. A shared window of 64 MiB lost 27 of 40 uploads when the link fell suddenly to 100 Mbit/s.
 
@@ -47,7 +47,7 @@ With all replies over 0.5 s late, an upload of one piece holds the window for tw
 
 **Cause:** A fragment counts as landed with its last piece, and recovery bounds the time from there to the commit. That piece carried up to 2.5 MiB, and its commit queued behind the pieces of other uploads.
 
-**Fix:** On a slow link the last piece is [empty](../../docs/operator/overload.md#uploads-on-a-slow-link), and commits pass the queue. An upload of one piece learns that only by missing 3 s, and is then sent again under a new version.
+**Fix:** On a slow link the last piece is [empty](../../docs/design/admission.md#uploads-on-a-slow-link), and commits pass the queue. An upload of one piece learns that only by missing 3 s, and is then sent again under a new version.
 The script then had no failure in 115 PUTs. Ending every upload that way was rejected: it adds a round trip and a disk record to each layer.
 The repetition alone left 2 and 3 failures: the tenth acknowledgement started 20 handoffs, and commits waited behind them. Timers now suspect no server while acknowledgements are arriving.
 

@@ -1,5 +1,5 @@
 // Package knownissue marks a Go test as an expected failure. Such a test is named TestKnownIssue..., and shows a
-// row of the README's known issues.
+// row of docs/known-issues.md.
 package knownissue
 
 import (
@@ -22,7 +22,7 @@ func ExpectFailure(t testing.TB, assertPromise func(t assert.TestingT)) {
 	t.Helper()
 	var recorder failureRecorder
 	if assertPromise(&recorder); len(recorder.messages) == 0 {
-		t.Fatal("the known issue did not show; if it is fixed, make this an ordinary test and remove its line in the README")
+		t.Fatal("the known issue did not show; if it is fixed, make this an ordinary test and remove its row in docs/known-issues.md")
 	}
 	t.Log("expected failure:", strings.Join(recorder.messages, "\n"))
 }
