@@ -1,1 +1,68 @@
 # One probe of a client
+
+## Problem
+
+A change probed its client after its last input, and again after its reservation. A conditional change accepted any proof of the last 250 ms instead, and both it and a
+long request went on without a proof once the status line had no bytes left. Expected-failure tests showed that a client whose FIN is lost could undo a later write in those two ways.
+
+On real processes, a client read a key, sent a conditional PUT to a paused proxy, and lost all further packets. The key was then written or deleted through another proxy.
+
+| Condition of the abandoned PUT | Later writes undone before | After |
+|---|---|---|
+| `If-None-Match: *`, later DELETE | 8 of 8 | 0 of 8 |
+| `If-Match: *` | 8 of 8 | 0 of 8 |
+| `If-Match` with an ETag, later PUT of equal bytes | 8 of 8 | 0 of 8 |
+
+## Design
+
+[The design page](../docs/design/client-liveness.md) has the rules. No proof depends on a duration any more.
+
+**The proof follows the base.** A conditional change replaces only its base, so it is safe if its client was alive while the base existed. Every condition of S3 can survive a later write,
+even an ETag, so the conditions cannot be divided by their syntax. They divide by themselves: a change needs a second probe only if its base changes and its condition still holds.
+
+**The connection is a proof.** One probe for each conditional change would add a round trip to every read-modify-write cycle. If the proxy has returned the base on the same connection
+before the request, the request itself is the proof. That replaces the 250 ms, and also holds for a client that renders for a minute in between.
+
+**The first probe is gone.** It stopped a retransmitted request earlier than the second, which stops it too. Retransmitted PUTs and DELETEs undid 0 of 6 later writes before and after,
+both directly and behind HAProxy, where the wait for a FIN stays. Such a request now stores a reservation before it fails, as any failed change can.
+
+**No probe is skipped.** A request without bytes for a probe gets 503. Two kinds of request would have run out without a fault:
+
+- A completion changes its upload's record several times. Those changes replace no version, so they no longer probe, and the completion probes once for its write. An abort probes once by itself.
+- DeleteObjects over HTTP/1.0, as through nginx, has no chunks for heartbeats. Its status is always 200, so its probes continue into the reason phrase. 1,000 keys through nginx succeeded.
+
+| Rejected | Why |
+|---|---|
+| A probe before the prepare | A loser of the ballot would spend one of its four probes on each base. Reasoned, not built |
+| A flag that keeps a proof across ballots | It was built, and its mutant survived: a later ballot repeats the proposal, and never asks for a proof |
+| Comparing the base's timestamp with the time of the proof | It needs clocks, and their error exceeds the age of a contended base |
+| A body that ends with the connection, for HTTP/1.0 | After a crash of the proxy, nginx would deliver a complete 200 without results, which a client can take for a success |
+| Shared rounds for `If-Match: *`, as unconditional PUTs have | They would be correct, and could recover part of the loss below. Not built, because few clients contend for a key in that way |
+
+## Cost
+
+These are successes in 5 s on one key, on `ecstore dev` with two proxies. The builds ran alternately, three times each. A TUN device delayed the clients' packets.
+The machine of 32 cores had a load of 37 to 117 from other work, so only the rows with a round trip of 100 ms are reliable.
+
+| Clients | Round trip | Before | After | 503s after |
+|---|---|---|---|---|
+| 8 that GET, and PUT with that ETag | 100 ms | 24, 24, 24 | 24, 23, 24 | 0 |
+| The same, with the GET on another connection | 100 ms | 23, 23, 23 | 20, 22, 22 | 0 |
+| 8 with `If-None-Match: *`, whose winner deletes the key | 100 ms | 20, 19, 19 | 12, 12, 13 | 0 |
+| 4 with `If-Match: *` | 100 ms | 184, 180, 181 | 42, 42, 42 | 1, 0, 0 |
+| 16 of those | 100 ms | 705, 719, 733 | 42, 45, 43 | 13, 10, 10 |
+| 8 of those beside 8 PUTs | 100 ms | 40, 38, 40 | 12, 17, 12 | 17, 15, 19 |
+| 8 that GET, and PUT with that ETag | Local | 597, 289, 712 | 514, 668, 723 | 0 |
+| 16 with `If-Match: *` | Local | 1,086, 918, 1,442 | 371, 792, 893 | 0 |
+| 8 of those beside 8 PUTs | Local | 696, 402, 664 | 248, 392, 561 | 1, 5, 4 |
+
+No request got 503 before. `If-Match: *` now succeeds about once in each round trip, whatever the number of clients. That is inherent while each success is a version of its own: the next
+proof can be requested only once that version exists. Clients that need no condition on the previous version should send none.
+
+An earlier run, while the load fell from over 400, had 1 success and 249 fast 503s in the row of distant `If-Match: *` beside PUTs. Their cause was not recorded, and eight further runs did not repeat it.
+
+## Tests
+
+`TestConditionThatSurvivesALaterWriteNeedsAnotherProof`, `TestChangeThatFollowsAResponseUndoesNoLaterWrite`, `TestSwapOfAReceivedVersionNeedsNoProbe`, `TestNoChangeSkipsItsFifthProbe`,
+`TestDeleteObjectsOverHTTP10HasAProbeForEachKey` and `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`. In the seeds, a client that loses its FIN now uses `If-Match: *`, and the simulator fails
+any proposal whose base began after its client had left. The 40,000 seeds from 31,000,000,000 passed.

@@ -48,7 +48,7 @@ func checkKeysThatMinIODoesNotList(t *testing.T, cluster *devclustertest.Cluster
 		response.Header.Set("Server", "nginx")
 		return body
 	})
-	const byteOrderMark, completeInventory = "\ufeff", "14/0/0.png\r\n14\r\n\r\n14/0/zürich.png"
+	const byteOrderMark, completeInventory = "\ufeff", "14/0/0.png\r\n14\r\n\r\n  \r\n14/0/zürich.png"
 	for name, c := range map[string]struct {
 		location, inventory string
 		flags               []string

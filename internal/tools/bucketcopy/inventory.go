@@ -50,7 +50,7 @@ func (i *Inventory) checkLines() error {
 	return err
 }
 
-// readKeys yields the remainder of each key that starts with prefix. It skips empty lines, and ends after an error.
+// readKeys yields the remainder of each key that starts with prefix. It skips blank lines, and ends after an error.
 func (i *Inventory) readKeys(prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		lines := bufio.NewScanner(transform.NewReader(i.file, unicode.BOMOverride(transform.Nop)))
@@ -62,7 +62,7 @@ func (i *Inventory) readKeys(prefix string) iter.Seq2[string, error] {
 				return
 			}
 			key, hasPrefix := strings.CutPrefix(line, prefix)
-			if line != "" && hasPrefix && !yield(key, nil) {
+			if strings.TrimSpace(line) != "" && hasPrefix && !yield(key, nil) {
 				return
 			}
 		}

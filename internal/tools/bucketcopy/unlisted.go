@@ -61,7 +61,7 @@ func (j *Job) copyInventory(ctx context.Context) error {
 	}
 	if j.GetSummary().FoundInventoryKeys == 0 {
 		return fmt.Errorf("no key of the inventory was found under the source's prefix %q, so nothing was deleted: "+
-			"each line must be one whole key, without the bucket, quotes or percent-encoding", j.Source.getPrefix())
+			"each line must be one whole key, without the bucket, quotes, surrounding white space or percent-encoding", j.Source.getPrefix())
 	}
 	return nil
 }
