@@ -9,10 +9,19 @@ import (
 // A conditional version of format 3 sorts directly after its base, and so below an earlier PUT or DELETE that failed on a few
 // servers. This file has the rules that keep reads and repair from spreading such a version. See docs/formats/fences.md.
 
-// overtakes reports whether id is a fence that was written after the unconditional version, and sorts below it.
+// overtakes reports whether id is conditional, was written after the unconditional version, and sorts below it.
+//
+// A version of format 4 sorts above every failed change that has a reservation. It overtakes only a version whose
+// deadline had passed, which is what a change leaves that failed below cluster version 3, without a reservation.
 func (id *StateID) overtakes(version Version) bool {
-	return id.isFence() && version.Rank == 0 && id.Version.Compare(version) < 0 &&
-		id.getWriteTime().Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("an overtaken version is not written back")
+	if version.Rank != 0 || id.Version.Compare(version) >= 0 || mutation.IsDisabled("an overtaken version is not written back") {
+		return false
+	}
+	if id.hasLineage() {
+		return id.GetLatestTime().dataNanos > version.Timestamp.dataNanos+uint64(DefaultTiming.Deadline) &&
+			!mutation.IsDisabled("a version of format 4 overtakes an unreserved one")
+	}
+	return id.isFence() && id.getWriteTime().Compare(version.Timestamp) >= 0
 }
 
 // isOvertaken reports whether the votes show a possibly committed state that overtakes version. floor is a result of

@@ -217,7 +217,7 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 	}
 	connection.hostID, connection.routes = server.HostID, server.routes
 	connection.mutex.Lock()
-	connection.attachSocketLocked(socket, &c.flushers, server.version)
+	connection.attachSocketLocked(socket, &c.flushers)
 	if connection.dialed.bindRouteLocked(dialed); connection.dialed.blocker.shouldDropOutbound() {
 		connection.discardFramesLocked()
 		connection.queuedSize.Store(0)

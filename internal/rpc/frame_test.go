@@ -21,7 +21,7 @@ func TestFrameEncodingMatchesWireVersion1(t *testing.T) {
 
 // encodeTestGroup returns a group of replies with the given payloads.
 func encodeTestGroup(t testing.TB, payloads ...[]byte) []byte {
-	l := link{groupsFrames: true}
+	l := link{}
 	for index, payload := range payloads {
 		draft, err := encodeDraft(Bytes(payload), headerSize)
 		require.NoError(t, err)

@@ -9,7 +9,6 @@ import (
 	"unsafe"
 
 	"ecstore/internal/base/buffer"
-	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -58,14 +57,13 @@ type link struct {
 
 	// mutex protects all fields from batch on.
 	mutex sync.Mutex
-	// tail is one group if groupsFrames is set. Its last frame starts at lastOffset.
+	// tail is one group. Its last frame starts at lastOffset.
 	tail       []byte
 	lastOffset int
 	// queuedSize is the length of batch, queue and tail. It may be read without mutex.
-	queuedSize   atomic.Int64
-	frameCount   int32
-	isClosed     bool
-	groupsFrames bool
+	queuedSize atomic.Int64
+	frameCount int32
+	isClosed   bool
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
@@ -89,9 +87,7 @@ func (l *link) initializeLink(lane Lane, writeTimeout time.Duration) {
 }
 
 // attachSocketLocked ends the handshake. The caller must flush what has been queued during it.
-func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool, version format.Version) {
-	l.sealTailLocked()
-	l.groupsFrames = version >= format.Version3
+func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
 	if l.socket = socket; !l.isClosed {
 		l.flusher = flushers.assignFlusher(l.lane)
 		if socket.isInMemory() {
@@ -134,9 +130,7 @@ func (l *link) enqueueLocked(draft draftFrame, kind frameKind, callID uint64) {
 	}
 	l.lastOffset, l.tail = len(l.tail), append(l.tail, draft.data...)
 	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(l.tail)))+uintptr(len(l.tail)), uintptr(min(tailPrefetchSize, cap(l.tail)-len(l.tail))))
-	if writeHeader(l.tail[l.lastOffset:], kind, callID); !l.groupsFrames {
-		finishGroup(l.tail[l.lastOffset:], 0)
-	}
+	writeHeader(l.tail[l.lastOffset:], kind, callID)
 	if !draft.isBorrowed {
 		buffer.Put(draft.data)
 	}
@@ -156,9 +150,7 @@ func (l *link) sealTailLocked() {
 	if l.tail == nil {
 		return
 	}
-	if l.groupsFrames {
-		finishGroup(l.tail, l.lastOffset)
-	}
+	finishGroup(l.tail, l.lastOffset)
 	l.queue, l.tail = append(l.queue, l.tail), nil
 }
 

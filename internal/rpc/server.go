@@ -212,7 +212,7 @@ func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection
 	connection := &serverConnection{dialed: s, clientName: client.name, version: client.version}
 	connection.initializeLink(client.lane, s.config.StallTimeout)
 	socket.faults = s.config.Faults
-	connection.attachSocketLocked(socket, &s.host.flushers, client.version)
+	connection.attachSocketLocked(socket, &s.host.flushers)
 	if err := s.host.addConnection(connection); err != nil {
 		connection.closeLink(err)
 		return nil, err

@@ -11,4 +11,4 @@ the new release waited for `node add` forever, although its disk was needed.
 
 **Cost.** None.
 
-**Tests.** `TestPolicyThatVersion1CannotParseAwaitsTheUpgrade`, `TestReplacedServerWithoutAnIdentityFileServesItsStore`.
+**Tests.** `TestReplacedServerWithoutAnIdentityFileServesItsStore`. The check of policies has ended with the operation at version 1.

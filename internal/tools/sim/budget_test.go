@@ -484,7 +484,7 @@ func TestWriteBackAfterPauseDoesNotWaitForSilentSlots(t *testing.T) {
 
 //mutation:requires beside many former holders every vote verifies
 func TestUnfinishedWriteOnFormerHoldersNeedsNoProbe(t *testing.T) {
-	configure := func(c *config) { c.spareCount, c.version1ServerCount, c.streamsFragments = 4, maxServerCount, true }
+	configure := func(c *config) { c.spareCount, c.probeOnlyServerCount, c.streamsFragments = 4, maxServerCount, true }
 	runConfiguredScript(t, configure, func(s *script) {
 		// Only V2 is current. Four joining slots, four former holders and eight write-backs leave two requests.
 		s.put()

@@ -43,8 +43,8 @@ type config struct {
 
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool
-	// version1ServerCount servers verify, as voters, only for a probe. So do all servers for large fragments.
-	version1ServerCount int
+	// probeOnlyServerCount servers verify, as voters, only for a probe. So do all servers for large fragments.
+	probeOnlyServerCount int
 	// usesFastReads enables digests and whole copies. A server has the record in memory for cachedRecordRate of the
 	// reads, and no space for copyRefusalRate of the copies. noCopyHintRate of the reads expect no copy.
 	usesFastReads                                     bool
@@ -110,9 +110,9 @@ func drawConfig(random *rand.Rand) config {
 		wrongHintRate:  drawOne(random, 0, 0.2, 1),
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 
-		streamsFragments:    random.IntN(4) == 0,
-		version1ServerCount: drawOne(random, 0, 0, 0, protocol.SlotCount/2, maxServerCount),
-		partRate:            drawOne(random, 0, 0, 0.1, 0.5),
+		streamsFragments:     random.IntN(4) == 0,
+		probeOnlyServerCount: drawOne(random, 0, 0, 0, protocol.SlotCount/2, maxServerCount),
+		partRate:             drawOne(random, 0, 0, 0.1, 0.5),
 
 		usesFastReads:    random.IntN(4) > 0,
 		cachedRecordRate: drawOne(random, 0, 0, 0.5),

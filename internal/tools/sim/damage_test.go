@@ -91,7 +91,7 @@ func TestWholeCopyDoesNotVerifyCorruptHandoffFragment(t *testing.T) {
 		s.addFragment(copySlot.GetLowest(), v2, handoff)
 		s.isScrubDisabled = true
 		s.getHolder(copySlot.GetLowest()).corruptFragments(s.key, func(f *protocol.Fragment) bool { return f.Index == handoff })
-		s.config.version1ServerCount = maxServerCount // First replies verify nothing, as beside many unfinished writes.
+		s.config.probeOnlyServerCount = maxServerCount // First replies verify nothing, as beside many unfinished writes.
 		s.stop(span(10, 13))
 		s.wait(timing.Deadline)
 		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)

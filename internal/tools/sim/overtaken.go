@@ -62,7 +62,9 @@ func isOvertaken(views []slotView, version protocol.Version) bool {
 	}
 	return version.Rank == 0 && isUncommitted(version) && slices.ContainsFunc(views, func(v slotView) bool {
 		id := &v.State.ID
-		return isFence(id) && !isUncommitted(id.Version) && getWriteNanos(id) >= version.Timestamp.Nanos()
+		isLater := isFence(id) && getWriteNanos(id) >= version.Timestamp.Nanos() ||
+			hasLineage(id) && id.GetLatestTime().Nanos() > version.Timestamp.Nanos()+uint64(timing.Deadline)
+		return isLater && !isUncommitted(id.Version)
 	})
 }
 

@@ -124,7 +124,7 @@ func (s *script) failDeleteOnFullDisks(slots protocol.SlotSet) {
 // runProbeScript is runScript with voters that verify only for a probe.
 func runProbeScript(t *testing.T, body func(s *script)) {
 	runScript(t, func(s *script) {
-		s.config.version1ServerCount = maxServerCount
+		s.config.probeOnlyServerCount = maxServerCount
 		body(s)
 	})
 }
@@ -134,7 +134,7 @@ func TestReadUsesFragmentsOfFormerHolders(t *testing.T) {
 	for _, isMapOutdated := range []bool{false, true} {
 		forEachRead(t, func(s *script, kind requestKind) {
 			// Only V2 is current. Its write-back and its bytes need both former holders.
-			s.config.version1ServerCount = 0 // No holder changes during an upgrade.
+			s.config.probeOnlyServerCount = 0
 			v2 := s.interrupt(requestPut, allSlots, span(2, 7))
 			s.wait(2 * time.Second)
 			outdated := s.assignment

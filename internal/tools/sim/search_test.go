@@ -89,7 +89,7 @@ func searchFromSeed(t *testing.T, seed uint64) (searchCount uint64) {
 
 func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) (_ *Violation, replay func(io.Writer)) {
 	state, highestCost := c.fork(0, nil), 0
-	state.config.version1ServerCount = drawOne(random, c.config.version1ServerCount, maxServerCount)
+	state.config.probeOnlyServerCount = drawOne(random, c.config.probeOnlyServerCount, maxServerCount)
 	for range searchStepCount {
 		next := state.fork(random.Uint64(), nil)
 		next.worsenKey(next.keys[keyIndex])

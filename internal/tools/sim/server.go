@@ -243,7 +243,7 @@ func (s *server) sendReply(call *call, status protocol.Status) {
 			s.readFragments(k, &request.Fetch, version, reply)
 			reply.LacksCopy = request.Fetch.AcceptsCopy && !s.cluster.config.streamsFragments && state.LacksCopy(s.disk.partition.Slot, version)
 		}
-		if request.Verify || reply.ReplicaState != protocol.ReplicaVoter || s.index >= s.cluster.config.version1ServerCount {
+		if request.Verify || reply.ReplicaState != protocol.ReplicaVoter || s.index >= s.cluster.config.probeOnlyServerCount {
 			withdrawn := s.verifyFragments(k, state.SelectUnverified(nil, request, reply), reply)
 			call.hasFailedProbe = call.isProbe() && slices.Contains(withdrawn, request.Fetch.Version)
 		}

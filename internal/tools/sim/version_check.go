@@ -5,12 +5,8 @@ import "ecstore/internal/protocol"
 // A process of version 3 may run until the first process adopts version 4, and refuses every element that it does not
 // know. Whoever adds an element to version 4 adds it to this file.
 
-// lineageFlag marks the date of a conditional version of format 4. It repeats the number of package protocol on purpose.
-const lineageFlag = 1 << 63
-
 func hasVersion4StateID(id *protocol.StateID) bool {
-	_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
-	return id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{} || dateWriter&lineageFlag != 0
+	return id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{} || hasLineage(id)
 }
 
 func hasVersion4Consensus(consensus *protocol.Consensus) bool {

@@ -13,7 +13,7 @@ import (
 func TestElementOfVersion4IsAViolationAtVersion3(t *testing.T) {
 	var storedTime, unfenced protocol.State
 	storedTime.ID.Metadata[protocol.RegisterStoredTime] = protocol.NewMetadataTimestamp(1, 0)
-	unfenced.ID.Metadata[protocol.RegisterDate] = protocol.NewMetadataTimestamp(0, lineageFlag)
+	unfenced.ID.Metadata[protocol.RegisterDate] = protocol.NewMetadataTimestamp(0, 1<<63)
 	for name, request := range map[string]protocol.Request{
 		"stored time": {State: storedTime},
 		"proposal":    {Consensus: &protocol.Consensus{Proposal: &protocol.Proposal{State: unfenced}}},
