@@ -86,3 +86,8 @@ The argument is informal, and has not been checked by a model checker.
 The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-expiry.md) are the same case, with a metadata update as F.
 
 **Tests.** `settlement_test.go` and `upload_settlement_test.go` in the simulator have a script and a mutant for each rule. `TestPassingProposalReplacesNoSuccessorOfTheFailedPut` and `TestOldDiskReplacesARetriedCompletionIfNoServerVotes` show the two limits.
+
+## Seeds
+
+Of 100,000 fresh seeds from 4300000000 on, two failed, both at cluster version 3. In 4300077228 the markers of an overwrite committed a fenced change, which is the limit of fences that version 4 removes. Seeded runs now count
+that case instead of failing, but only below a fence of version 3. In 4300074345 a conditional PUT with a condition on tags got an avoidable 503 beside the reservation of an old update.

@@ -28,10 +28,21 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 	}
 	failed.isTakenAsCommitted = true
 	for _, later := range k.history {
-		if later.condition != nil && later.outcome == outcomeSuccess && later.version.Compare(version) < 0 && failed.hasEndedBefore(later) {
+		switch {
+		case later.condition == nil, later.outcome != outcomeSuccess, later.version.Compare(version) >= 0, !failed.hasEndedBefore(later):
+		case c.permitsFenceLimit && isFence(&later.sentID) && k.hasOverwriteAbove(version):
+			c.counters.add("conditional: the markers of an overwrite committed a change that version 3 had fenced")
+		default:
 			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began after its end", failed, later)
 		}
 	}
+}
+
+// hasOverwriteAbove reports whether an unconditional change has sent a marker above version.
+func (k *key) hasOverwriteAbove(version protocol.Version) bool {
+	return slices.ContainsFunc(k.history, func(r *clientRequest) bool {
+		return r.condition == nil && r.isCommitSent && r.version.Compare(version) > 0
+	})
 }
 
 // isFence reports whether id is a conditional version of format 3, or has a write time from a repeated completion.
@@ -80,10 +91,13 @@ func isFenced(views []slotView, version protocol.Version) bool {
 	return hasFence && confirmed.Version != version && openCount < commitQuorum
 }
 
-// isCommitFenced reports whether views cannot complete the fence of the conditional PUT or DELETE r.
+// isCommitFenced reports whether views cannot complete the fence of the conditional PUT or DELETE r, or fence an
+// unconditional one that may not be renewed because its client has left.
 func (r *clientRequest) isCommitFenced(views []slotView) bool {
-	return r.sentID.Version.Rank != 0 &&
-		len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
+	if version := r.sentID.Version; version.Rank == 0 {
+		return r.hasLeftBy(r.cluster.now) && slices.ContainsFunc(views, func(v slotView) bool { return isFencedBy(version, &v.State.ID) })
+	}
+	return len(slices.DeleteFunc(slices.Clone(views), func(v slotView) bool { return isFencedBy(v.State.ID.Version, &r.sentID) })) < voteQuorum
 }
 
 // hasUndecidableFence reports whether all slots together can neither commit a fenced version of k nor prove it uncommitted.
