@@ -73,7 +73,8 @@ Three rules replaced the special cases. [The design page](../docs/design/catalog
 ### What the first design missed
 
 - **A failed comparison cannot always be ignored.** The seeded test started a member on an old directory and a proxy on an old cache while the log was unavailable,
-  and the proxy [accepted a revoked key](bugs/lease-outlasts-a-revocation.md). A lease now begins only after a probe.
+  and the proxy [accepted a revoked key](bugs/lease-outlasts-a-revocation.md). A lease then began only after a probe.
+- **That probe must not be the proxy's alone.** A proxy [could no longer start](bugs/starting-proxy-needs-the-log.md) while a partition of the log was down. The members now compare too.
 - **A later entry need not mean that the proxy is behind.** Every change is in the log before it is in etcd. Dropping the lease at once would stop all proxies for one
   reserved entry that is unreadable. The proxy asks etcd about the next entry, and acts alone only on a second one that its watch has not delivered within 0.5 s.
 - **Accepting a loss can shorten the log.** An entry that only the lost disks knew of reads as missing afterwards, and any proxy would finish the replay there, and reuse its number.

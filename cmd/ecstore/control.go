@@ -16,9 +16,9 @@ func newControlCommand() *cobra.Command {
 	var options control.ServerOptions
 	command := new(process).newCommand("control", "Run a member of the control plane, or administer the control plane", func(ctx context.Context, p *process) error {
 		options.Name, options.Directory, options.Address, options.Credentials = p.name, p.directory, p.listenAddress, p.credentials
-		options.OpenLog = func(m *placement.Map) (*mirror.Log, func()) {
-			client := rpc.NewClient(rpc.ClientConfig{ClusterID: m.ClusterID, Name: p.name, Credentials: p.credentials})
-			return openCatalogLog(client, func() *placement.Map { return m }, p.credentials), func() { client.Close() }
+		options.OpenLog = func(getMap func() *placement.Map) (*mirror.Log, func()) {
+			client := rpc.NewClient(rpc.ClientConfig{ClusterID: getMap().ClusterID, Name: p.name, Credentials: p.credentials})
+			return openCatalogLog(client, getMap, p.credentials), func() { client.Close() }
 		}
 		server, err := control.StartServer(ctx, options)
 		if err != nil {

@@ -66,7 +66,7 @@ func dialDatabase(access Access) (database, error) {
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
 			grpc.WithNoProxy(),
-			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders, skipLeaderlessMembers),
+			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders, skipLeaderlessMembers, storeResponseHeader),
 			// gRPC verifies the certificate against the authority, and ignores TLS.ServerName.
 			grpc.WithAuthority(access.TLS.ServerName),
 		},

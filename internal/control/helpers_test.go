@@ -77,7 +77,7 @@ func startTestCluster(t *testing.T, memberCount, nodeCount int) *testCluster {
 		options := ServerOptions{
 			Name: fmt.Sprint("control-", index), Directory: t.TempDir(), Credentials: testCredentials,
 			Address: c.allocateAddress(), PeerAddress: c.allocateAddress(),
-			OpenLog: func(*placement.Map) (*mirror.Log, func()) { return c.log, func() {} },
+			OpenLog: func(func() *placement.Map) (*mirror.Log, func()) { return c.log, func() {} }, skipsLogComparisons: true,
 		}
 		c.members = append(c.members, &testMember{options: options})
 		c.access.Endpoints = append(c.access.Endpoints, options.Address)

@@ -27,9 +27,11 @@ type restorableCluster struct {
 	*testLog
 	t         *testing.T
 	clusterID string
-	control   *controlPlane
-	servers   []*restartableServer
-	nextPort  int
+	// initialized is closed once clusterID is set.
+	initialized chan struct{}
+	control     *controlPlane
+	servers     []*restartableServer
+	nextPort    int
 }
 
 // controlPlane is one member and an operator's connection to it.
@@ -52,7 +54,7 @@ type restartableServer struct {
 }
 
 func startRestorableCluster(t *testing.T) *restorableCluster {
-	c := &restorableCluster{t: t, testLog: newTestLog(), nextPort: testport.Reserve(t, 50)}
+	c := &restorableCluster{t: t, testLog: newTestLog(), nextPort: testport.Reserve(t, 50), initialized: make(chan struct{})}
 	c.control = c.startControlPlane()
 	var nodes []placement.Node
 	// One server more than a partition needs allows a removal.
@@ -64,6 +66,7 @@ func startRestorableCluster(t *testing.T) *restorableCluster {
 	m, err := c.control.Initialize(t.Context(), nodes, 4, GenerateAccessKey("initial"))
 	require.NoError(t, err)
 	c.clusterID = m.ClusterID
+	close(c.initialized)
 	t.Cleanup(func() { c.stopServers(c.servers) })
 	c.startServers(c.servers)
 	return c
@@ -77,6 +80,9 @@ func (c *restorableCluster) allocateAddress() string {
 // startControlPlane returns an empty control plane.
 func (c *restorableCluster) startControlPlane() *controlPlane {
 	options := ServerOptions{Name: "control", Directory: c.t.TempDir(), Credentials: testCredentials, Address: c.allocateAddress(), PeerAddress: c.allocateAddress()}
+	options.OpenLog = func(getMap func() *placement.Map) (*mirror.Log, func()) {
+		return c.getLog(getMap().ClusterID), func() {}
+	}
 	access := Access{Endpoints: []string{options.Address}, TLS: testCredentials.NewClientTLSConfig(), Credentials: testCredentials}
 	p := &controlPlane{t: c.t, member: &testMember{options: options}, access: access}
 	p.start()
@@ -171,6 +177,7 @@ func (c *restorableCluster) updateLogAvailability() {
 
 // getLog returns the catalog's log as a process with clusterID sees it. The servers refuse one of another cluster.
 func (c *restorableCluster) getLog(clusterID string) *mirror.Log {
+	<-c.initialized
 	if clusterID == c.clusterID {
 		return c.log
 	}

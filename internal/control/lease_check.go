@@ -8,9 +8,8 @@ import (
 // A lease proves only that the copy of the catalog matches the control plane that has granted it. A second control plane, as
 // after a restore beside the first, changes the log without that one, so a proxy with a lease also watches the end of the log.
 
-// mayHoldLease reports whether a renewal that starts at now counts. A lease can begin only while a probe has confirmed the copy,
-// because members that have restarted on old directories grant one too.
-func (c *Client) mayHoldLease(now clockPair) bool {
+// isCopyConfirmed reports whether a lease or a probe covers now.
+func (c *Client) isCopyConfirmed(now clockPair) bool {
 	return c.leaseEnd.Load().isAfter(now, 0) || c.isAccessConfirmed(now, 0)
 }
 

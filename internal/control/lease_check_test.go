@@ -73,13 +73,45 @@ func TestProxyFindsAChangeOfAnotherControlPlane(t *testing.T) {
 	c.waitForContents(proxy, expected)
 }
 
+// startConfirmedCluster returns a cluster without proxies, whose member has compared the catalog with the log.
+func startConfirmedCluster(t *testing.T) *testCluster {
+	c := startLoggingCluster(t)
+	member := c.members[0]
+	member.stop()
+	member.options.skipsLogComparisons = false
+	member.start(t)
+	waitUntil(t, "the member's confirmation", member.server.confirmation.Load)
+	waitUntil(t, "the reconnection", func() bool { _, err := c.readMap(t.Context()); return err == nil })
+	return c
+}
+
+func TestProxyStartsWhileTheLogIsUnavailable(t *testing.T) {
+	c := startConfirmedCluster(t)
+	c.isUnavailable.Store(true)
+	proxy := c.connect(t.TempDir(), true)
+	waitUntil(t, "the lease", proxy.HasLease)
+	_, err := proxy.GetAccessKey(t.Context(), c.accessKey.ID)
+	require.NoError(t, err)
+}
+
+func TestMemberFindsAChangeOfAnotherControlPlaneWithoutAProxy(t *testing.T) {
+	c := startConfirmedCluster(t)
+	sequence := c.readContents().LogSequence + 1
+	revocation := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{c.accessKey.ID: nil}, LogSequence: sequence}
+	require.NoError(t, c.log.StoreChange(sequence, catalog.Change{Contents: revocation}))
+	waitUntil(t, "the start of the replay", func() bool { _, err := c.readLogPosition(t.Context()); return err == errReplayPending })
+	c.isUnavailable.Store(true)
+	_, err := c.connect(t.TempDir(), true).GetAccessKey(t.Context(), c.accessKey.ID)
+	require.ErrorIs(t, err, errCatalogBehind)
+}
+
 func TestRolledBackControlPlaneGrantsNoLeaseWhileTheLogIsUnavailable(t *testing.T) {
-	c, ctx := startLoggingCluster(t), t.Context()
+	c, ctx := startConfirmedCluster(t), t.Context()
 	rollBack := c.copyMemberDirectory()
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	expected := c.readContents()
-	rollBack()
 	c.isUnavailable.Store(true)
+	rollBack()
 	proxy := c.connect(t.TempDir(), true)
 	revision := proxy.state.Load().catalogRevision
 	reported, err := proxy.renewLease(replicaPrefix+proxy.instanceID, revision, true)

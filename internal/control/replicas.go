@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc/metadata"
 
 	"ecstore/internal/base/timeout"
 )
@@ -53,7 +54,7 @@ func (c *Client) reportCatalogRevisions() {
 	for reported := int64(-1); c.lifetime.Err() == nil; {
 		revision := c.state.Load().catalogRevision
 		var probe <-chan singleflight.Result
-		if !c.mayHoldLease(c.readClocks()) {
+		if !c.isCopyConfirmed(c.readClocks()) {
 			probe = c.startProbe()
 		}
 		var err error
@@ -86,7 +87,9 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 	if needsReport {
 		operations = append(operations, clientv3.OpPut(key, strconv.FormatInt(revision, 10)))
 	}
-	response, err := c.commit(c.lifetime, nil, append(operations, clientv3.OpGet(key), clientv3.OpGet(catalogRevisionKey))...)
+	var header metadata.MD
+	ctx := context.WithValue(c.lifetime, responseHeaderKey{}, &header)
+	response, err := c.commit(ctx, nil, append(operations, clientv3.OpGet(key), clientv3.OpGet(catalogRevisionKey))...)
 	if err != nil {
 		return -1, err
 	}
@@ -95,7 +98,9 @@ func (c *Client) renewLease(key string, revision int64, needsReport bool) (repor
 		return -1, nil
 	}
 	reported, _ = strconv.ParseInt(string(reports[0].Value), 10, 64)
-	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision && c.mayHoldLease(started) {
+	// Members that have restarted on old directories would grant a lease too, so it begins only after this proxy or the member has read the log.
+	isConfirmed := c.isCopyConfirmed(started) || len(header.Get(catalogConfirmedHeader)) > 0
+	if reported == revision && len(catalogs) == 1 && catalogs[0].ModRevision == revision && isConfirmed {
 		c.leaseEnd.Store(started.addDuration(leaseDuration))
 	}
 	return reported, nil

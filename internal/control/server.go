@@ -42,8 +42,10 @@ type ServerOptions struct {
 	// Join adds this member to a running control plane, after Operator.AddMember.
 	Join        bool
 	Credentials *security.Credentials
-	// OpenLog is called only during an upgrade.
+	// OpenLog may be nil for a member that serves no proxy and performs no upgrade.
 	OpenLog LogOpener
+	// skipsLogComparisons lets a test decide when an outdated catalog is noticed.
+	skipsLogComparisons bool
 	// quotaBytes defaults to defaultQuotaBytes.
 	quotaBytes int64
 }
@@ -59,6 +61,8 @@ type Server struct {
 	name, address, directory string
 	credentials              *security.Credentials
 	openLog                  LogOpener
+	skipsLogComparisons      bool
+	confirmation             logConfirmation
 	// monitor is nil unless the member leads.
 	monitor atomic.Pointer[monitor]
 }
@@ -86,8 +90,11 @@ func StartServer(ctx context.Context, options ServerOptions) (*Server, error) {
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
 	filter := &clientFilter{started: make(chan struct{}), fence: fence}
 	verifier := newDatabaseVerifier(config.Dir)
-	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, verifier.filterResponse)}
-	s := &Server{filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory, credentials: options.Credentials, openLog: options.OpenLog}
+	s := &Server{
+		filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory,
+		credentials: options.Credentials, openLog: options.OpenLog, skipsLogComparisons: options.skipsLogComparisons,
+	}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
 	config.UserHandlers = map[string]http.Handler{healthPath: http.HandlerFunc(s.serveHealth)}
 	if err := verifier.loadChecksums(); err != nil {
 		return nil, err
@@ -179,6 +186,9 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { s.runUpgrade(ctx) })
 	tasks.Go(func() { s.runComparisons(ctx) })
 	tasks.Go(func() { s.local.logActions(ctx) })
+	if s.openLog != nil && !s.skipsLogComparisons {
+		tasks.Go(func() { s.runLogComparisons(ctx) })
+	}
 	for {
 		leaderChanged := s.etcd.Server.LeaderChangedNotify()
 		stopController := func() {}

@@ -184,8 +184,8 @@ func blockOlderReleases(directory string) error {
 	return nil
 }
 
-// LogOpener connects to the catalog's log on the storage servers of m.
-type LogOpener func(m *placement.Map) (log *mirror.Log, disconnect func())
+// LogOpener connects to the catalog's log on the storage servers of the map that getMap returns.
+type LogOpener func(getMap func() *placement.Map) (log *mirror.Log, disconnect func())
 
 type upgrader struct {
 	database
@@ -230,7 +230,7 @@ func (u *upgrader) storeLogSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log, disconnect := u.openLog(m)
+	log, disconnect := u.openLog(func() *placement.Map { return m })
 	defer disconnect()
 	if err := u.ReplayCatalogLog(ctx, log, false); err != nil {
 		return err

@@ -9,8 +9,8 @@
 
 **Cause.** A lease proved only that the copy matched one control plane. A proxy compared that control plane with the log after each load, and served although the comparison had failed.
 
-**Fix.** A proxy with a lease compares its copy with the end of the log once a second. A lease begins only while a probe has confirmed the copy.
+**Fix.** A proxy with a lease compares its copy with the end of the log once a second. A lease begins only after the proxy [or the member](starting-proxy-needs-the-log.md) has read the end of the log.
 
-**Cost.** Each proxy makes two metadata reads a second. A proxy that starts, or whose lease has lapsed, answers 503 until it can read the end of the log.
+**Cost.** Each proxy makes two metadata reads a second. A proxy that starts, or whose lease has lapsed, answers 503 while it cannot read the end of the log and no member has read it since its own start.
 
 **Tests.** `TestLeaseDoesNotOutlastARevocationThroughAnotherControlPlane`, `TestProxyFindsAChangeOfAnotherControlPlane`, `TestRolledBackControlPlaneGrantsNoLeaseWhileTheLogIsUnavailable`.

@@ -1,0 +1,76 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"ecstore/internal/placement"
+)
+
+// A control plane can fall behind the catalog's log only by a restart on old directories, or by the write of a second control plane.
+// Each member therefore compares the catalog with the log from its start on, as a proxy with a lease does, and keeps the result in memory.
+// A proxy that cannot read the log relies on that result, so that it can start while the partitions of the log are unavailable.
+
+// catalogConfirmedHeader is in the gRPC responses of a member whose logConfirmation is set.
+const catalogConfirmedHeader = "ecstore-catalog-confirmed"
+
+// logConfirmation is set if the member's latest conclusive comparison has found no change that the catalog lacks.
+type logConfirmation struct{ atomic.Bool }
+
+// addHeader is a grpc.UnaryServerInterceptor. It reads the confirmation first, so the response is at least as new as the confirmed catalog.
+func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if c.Load() {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(catalogConfirmedHeader, "1"))
+	}
+	return handle(ctx, request)
+}
+
+// runLogComparisons updates s.confirmation once per logPollInterval, until ctx ends.
+func (s *Server) runLogComparisons(ctx context.Context) {
+	var currentMap atomic.Pointer[placement.Map]
+	for s.local.refreshMap(ctx, &currentMap) != nil {
+		if !sleep(ctx, logPollInterval) {
+			return
+		}
+	}
+	log, disconnect := s.openLog(currentMap.Load)
+	// The disconnection fails a pending read, which would delay the member's stop by a deadline.
+	context.AfterFunc(ctx, disconnect)
+	for {
+		missingSequence, err := s.local.checkLogEnd(ctx, log)
+		if missingSequence > 0 || err == nil {
+			s.confirmation.Store(missingSequence == 0)
+		}
+		if !sleep(ctx, logPollInterval) {
+			return
+		}
+		_ = s.local.refreshMap(ctx, &currentMap) // The servers refuse a read with an outdated epoch.
+	}
+}
+
+// refreshMap stores the map in current, unless that has its version.
+func (d database) refreshMap(ctx context.Context, current *atomic.Pointer[placement.Map]) error {
+	identity, err := d.readIdentity(ctx)
+	if previous := current.Load(); err != nil || previous != nil && previous.Version == identity.Version {
+		return err
+	}
+	m, err := d.readMap(ctx)
+	if err == nil {
+		current.Store(m)
+	}
+	return err
+}
+
+// responseHeaderKey is the context key of a *metadata.MD, in which storeResponseHeader stores the header of the last attempt.
+type responseHeaderKey struct{}
+
+// storeResponseHeader is a grpc.UnaryClientInterceptor.
+func storeResponseHeader(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if header, isRequested := ctx.Value(responseHeaderKey{}).(*metadata.MD); isRequested {
+		options = append(options, grpc.Header(header))
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}
