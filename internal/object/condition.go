@@ -24,6 +24,8 @@ type Condition struct {
 	// and must depend only on its argument. It must not depend on Info.Headers, nor on Info.Tags unless
 	// DependsOnTags is set.
 	Matches func(current Info) bool
+	// MatchesEveryObject says that Matches is always true, so the condition is only that the key exists.
+	MatchesEveryObject bool
 	// DependsOnTags also orders the change with the concurrent tag updates of the object.
 	DependsOnTags bool
 	// GetDate, if not nil, returns the date in Info.Headers. The new version then gets no earlier one.

@@ -131,7 +131,7 @@ type PutRequest struct {
 	MayBeSuperseded bool
 	// Part is set when the object is to be a source of Compose.
 	Part PartIdentity
-	// Condition, if not nil, is checked after Finish. MayBeSuperseded is then ignored.
+	// Condition, if not nil, is checked after Finish. MayBeSuperseded then applies only with Condition.MatchesEveryObject.
 	Condition *Condition
 }
 

@@ -38,6 +38,42 @@ func (c *distantClient) PollProbe(startTime *time.Duration) bool {
 	return false
 }
 
+func putIfExists(p *Proxy, client object.Client) error {
+	_, err := p.Put(object.PutRequest{
+		Key: "b/tile", Body: strings.NewReader("tile"), Size: 4, Client: client, MayBeSuperseded: true,
+		Condition: &object.Condition{Matches: func(object.Info) bool { return true }, MatchesEveryObject: true},
+		Finish:    func(uint64) (string, error) { return "", nil },
+	})
+	return err
+}
+
+// Each stored version takes a round trip, so these clients would need 6.4 s for one version each.
+func TestDistantPutsThatMatchEveryObjectShareProbes(t *testing.T) {
+	virtualtime.Test(t, testDistantPutsThatMatchEveryObjectShareProbes)
+}
+
+func testDistantPutsThatMatchEveryObjectShareProbes(t *testing.T) {
+	const clientCount, roundTrip = 64, 100 * time.Millisecond
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	proxies := []*Proxy{newCachingProxy(cluster, 0), newCachingProxy(cluster, 0)}
+	putConcurrently := func(expected error) {
+		var writers sync.WaitGroup
+		for index := range clientCount {
+			writers.Go(func() {
+				client := &distantClient{waitForRoundTrip: func() { time.Sleep(roundTrip) }}
+				assert.ErrorIs(t, putIfExists(proxies[index%len(proxies)], client), expected)
+				client.probes.Wait()
+			})
+		}
+		writers.Wait()
+	}
+	putConcurrently(object.ErrKeyAbsent)
+	require.NoError(t, putBody(proxies[0], "b/tile", strings.NewReader("base"), 4))
+	startTime := time.Now()
+	putConcurrently(nil)
+	assert.Less(t, time.Since(startTime), clientCount/4*roundTrip)
+}
+
 func TestKnownIssueProbeStarvesAConditionalChange(t *testing.T) {
 	virtualtime.Test(t, testKnownIssueProbeStarvesAConditionalChange)
 }
@@ -46,14 +82,6 @@ func testKnownIssueProbeStarvesAConditionalChange(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	distantProxy, localProxy := newCachingProxy(cluster, 0), newCachingProxy(cluster, 0)
 	require.NoError(t, putBody(localProxy, "b/tile", strings.NewReader("tile"), 4))
-	putIfExists := func(p *Proxy, client object.Client) error {
-		_, err := p.Put(object.PutRequest{
-			Key: "b/tile", Body: strings.NewReader("tile"), Size: 4, Client: client,
-			Condition: &object.Condition{Matches: func(object.Info) bool { return true }},
-			Finish:    func(uint64) (string, error) { return "", nil },
-		})
-		return err
-	}
 	client := &distantClient{waitForRoundTrip: func() {
 		assert.NoError(t, putIfExists(localProxy, nil))
 		time.Sleep(300 * time.Millisecond)

@@ -60,10 +60,12 @@ type Proxy struct {
 	operations                       *operationLimiter
 	fetches                          *fetchLimiter
 	readSharer, putSharer, tagSharer sharer
-	conditionalQueue                 keyQueue
-	spareVotes                       spareVotePolicy
-	copies, rangeCopies              copyPolicy
-	lanes                            lanePolicy
+	// overwriteSharer has the PUTs whose only condition is that the key exists.
+	overwriteSharer     sharer
+	conditionalQueue    keyQueue
+	spareVotes          spareVotePolicy
+	copies, rangeCopies copyPolicy
+	lanes               lanePolicy
 }
 
 var _ object.Store = (*Proxy)(nil)
@@ -87,7 +89,7 @@ func New(config Config) *Proxy {
 		config.Registerer.MustRegister(p.cluster)
 	}
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
-	p.putSharer.isForChanges, p.tagSharer.isForChanges = true, true
+	p.putSharer.isForChanges, p.overwriteSharer.isForChanges, p.tagSharer.isForChanges = true, true, true
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

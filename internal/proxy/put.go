@@ -132,28 +132,41 @@ func (p *Proxy) attemptWrite(
 	if err == nil && completeOptions != nil {
 		options, err = completeOptions(options)
 	}
-	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
-	execute := func(client object.Client) (err error) {
-		info, err = p.executeWrite(call, request.Key, client, options, pieceNodes)
-		return err
+	if err != nil {
+		return object.Info{}, err
 	}
-	switch {
-	case err != nil:
-	case options.Condition != nil:
-		defer p.conditionalQueue.enter(request.Key)()
-		err = execute(request.Client)
-	case request.MayBeSuperseded && transfer.IsInline(marker):
-		info.Headers, err = p.putSharer.shareWrite(request.Key, request.Client, func(client object.Client) (string, error) {
-			err := execute(client)
-			return info.Headers, err
-		})
-	default:
-		err = execute(request.Client)
+	info := object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes}
+	execute := func(client object.Client) (headers string, err error) {
+		if options.Condition != nil {
+			defer p.conditionalQueue.enter(request.Key)()
+		}
+		info, err = p.executeWrite(call, request.Key, client, options, pieceNodes)
+		return info.Headers, err
+	}
+	if putSharer := p.choosePutSharer(request); putSharer != nil && transfer.IsInline(marker) {
+		info.Headers, err = putSharer.shareWrite(request.Key, request.Client, execute)
+	} else {
+		_, err = execute(request.Client)
 	}
 	if err != nil {
 		return object.Info{}, err
 	}
 	return info, nil
+}
+
+// choosePutSharer returns nil if request needs a round of its own. PUTs that only require the key to exist can share one:
+// if the PUT that runs finds an object, all others can take effect directly before it, and otherwise they fail as it does.
+// They cannot join unconditional PUTs, whose success does not show that the key existed.
+func (p *Proxy) choosePutSharer(request *object.PutRequest) *sharer {
+	switch {
+	case !request.MayBeSuperseded:
+		return nil
+	case request.Condition == nil:
+		return &p.putSharer
+	case request.Condition.MatchesEveryObject:
+		return &p.overwriteSharer
+	}
+	return nil
 }
 
 // slotNodes holds the server of each slot.

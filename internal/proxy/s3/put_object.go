@@ -30,7 +30,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: r.condition == nil})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true})
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,9 @@ func newETagCondition(name, etags string) (*object.Condition, error) {
 	if strings.Trim(etags, ", \t\r\n") == "" {
 		return nil, s3err.InvalidArgument.Errorf("%s is empty; expected an entity tag or *", name)
 	}
+	if etags == "*" {
+		return &object.Condition{GetDate: metadata.GetDate, Matches: func(object.Info) bool { return true }, MatchesEveryObject: true}, nil
+	}
 	// The store may call Matches after the request's buffer has been reused.
 	etags = strings.Clone(etags)
 	return &object.Condition{GetDate: metadata.GetDate, Matches: func(current object.Info) bool {
