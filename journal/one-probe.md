@@ -37,7 +37,8 @@ both directly and behind HAProxy, where the wait for a FIN stays. Such a request
 | A flag that keeps a proof across ballots | It was built, and its mutant survived: a later ballot repeats the proposal, and never asks for a proof |
 | Comparing the base's timestamp with the time of the proof | It needs clocks, and their error exceeds the age of a contended base |
 | A body that ends with the connection, for HTTP/1.0 | After a crash of the proxy, nginx would deliver a complete 200 without results, which a client can take for a success |
-| Shared rounds for `If-Match: *`, as unconditional PUTs have | They would be correct, and could recover part of the loss below. Not built, because few clients contend for a key in that way |
+| `If-Match: *` as a read followed by an unconditional PUT | A DELETE between the two would be undone, although the condition was false by then |
+| A loser succeeds without a write, directly before the winner | That needs a winner whose own condition ignores its base, and a version does not record its condition. A new flag in the version would extend shared rounds across proxies. Not built |
 
 ## Cost
 
@@ -56,8 +57,27 @@ The machine of 32 cores had a load of 37 to 117 from other work, so only the row
 | 16 with `If-Match: *` | Local | 1,086, 918, 1,442 | 371, 792, 893 | 0 |
 | 8 of those beside 8 PUTs | Local | 696, 402, 664 | 248, 392, 561 | 1, 5, 4 |
 
-No request got 503 before. `If-Match: *` now succeeds about once in each round trip, whatever the number of clients. That is inherent while each success is a version of its own: the next
-proof can be requested only once that version exists. Clients that need no condition on the previous version should send none.
+No request got 503 before. In these runs `If-Match: *` succeeded about once in each round trip, whatever the number of clients. That is inherent while each success is a version of its own: the next
+proof can be requested only once that version exists.
+
+### Shared rounds
+
+The PUTs with `If-Match: *` that wait at one proxy now share a round. The table has the successes in 5 s on one key, and the 503s in parentheses. It is from one run of real proxies and servers in virtual time,
+with clients that take one round trip for each request and each probe, and fail at a fifth probe.
+
+| Round trip | Proxies | Clients | A version for each PUT | Shared rounds | PUTs without a condition |
+|---|---|---|---|---|---|
+| 30 ms | 2 | 16 | 134 (1) | 552 (0) | 1,168 |
+| 100 ms | 2 | 4 | 41 (0) | 42 (0) | 86 |
+| 100 ms | 2 | 16 | 34 (9) | 162 (0) | 338 |
+| 100 ms | 2 | 64 | 27 (93) | 672 (0) | 1,346 |
+| 300 ms | 2 | 16 | 10 (16) | 25 (2) | 114 |
+| 100 ms | 6 | 4 | 22 (17) | 22 (17) | 92 |
+| 100 ms | 6 | 16 | 27 (32) | 29 (29) | 342 |
+| 100 ms | 6 | 64 | 22 (104) | 83 (36) | 1,350 |
+
+The 720 successes of the old design are out of reach, because they took no probe at all: an unconditional PUT has about half as many. Sharing does not help clients that are spread thinly over many proxies.
+Each proxy then probes for every base, and a request that loses four times has no probe left. Clients that need no condition on the previous version should send none.
 
 An earlier run, while the load fell from over 400, had 1 success and 249 fast 503s in the row of distant `If-Match: *` beside PUTs. Their cause was not recorded, and eight further runs did not repeat it.
 

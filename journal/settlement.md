@@ -77,11 +77,20 @@ All markers of F are on disks that were replaced. The 14 present servers lack th
   its five votes, and then counts the markers of C for it. C follows although its condition was checked against B. C is pending on F too, so no acknowledged successor of F is replaced.
 - A retried completion cannot move above F. The same read of ten restarted servers makes F replace it, at any time until repair has removed the returned marker.
 
-**Why this stays.** Before C has stored anything, the ten replies equal those after an acknowledged F and five rollbacks, so the read must return F. Once C has succeeded, it must not. C's messages arrive one at a time, and its proxy can die after any of them.
-Take a state in which one to four of the ten show a record of C. If the read returns B, it is wrong when that record was incomplete, F was then committed and read through other servers, and five of those were rolled back.
-If it returns F, it is wrong when the record was complete and the others lost it. A rollback of five servers can erase whatever the first read stores to tell these apart. So the read must refuse, or run a ballot, which the 28 requests do not allow.
-A refusal of a version that can be rebuilt, lasting until an overwrite, is what fences did. The choice is between that and this case, and this case needs an operator to put back a replaced disk.
-The argument is informal, and has not been checked by a model checker.
+**Why this stays.** A read that always answers within 28 requests cannot exclude it. Take a read that reaches only ten restarted servers, of which one has F, and count the others that show a record of C.
+
+1. With no record, the replies equal those after an acknowledged F and five rollbacks, so the read must return F.
+2. With four, it must return F too. An earlier read may have returned F as in step 1 and written it back, while the record reached only the other four servers, and five holders of F may have been rolled back since.
+3. The read of step 2 must write F back to its ten servers, so the four with the record must take it. Roll those four back, and one other. If the record has also reached the four servers that the read did not, a later read can see
+   one F and eight records, and must return F.
+4. The same replies arise if the write-back of step 3 has reached only one disk, that disk was replaced, C has succeeded, and the disk was put back beside one other rollback. The read must then not return F.
+
+Only a refusal or a ballot in step 3 avoids the contradiction, and a ballot needs 30 requests. An earlier form of this argument claimed that four records can also remain of a C that has succeeded. That is wrong, because the write floor is
+on all 14 servers, so any ten show it five times.
+
+That count allows a design with a refusal. A third prepare would store the floor, a server would refuse markers between the base and the floor, and a read would ignore a version that five servers refuse. The read of step 3 would get 503
+while one of the other four servers is down. The design was not built: an unfinished change would then fail the read of a readable object, which promise 3 forbids, and every commit would need the rule that fences had. The present
+limit loses no acknowledged change, and needs an operator to put back a replaced disk. The argument is informal, and has not been checked by a model checker.
 
 The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-expiry.md) are the same case, with a metadata update as F.
 
