@@ -13,6 +13,7 @@ cause had an unlisted effect: with all servers stopped, `node add`, `replace` an
 
 `TestRestoresKeepOneHistory` was written before the fix. It mixes catalog changes, node commands, backups, restores, rehearsals, old
 directories and outages. Of its first 12 seeds with 20 steps, 8 failed on the old code: 2 stopped the member, and 6 revived a revoked key.
+With the rules for the map and the catalog, seeds 1 to 400 with 25 steps pass. They first exposed [a defect of the test harness](bugs/watch-begins-on-a-replaced-control-plane.md).
 
 ## Options
 

@@ -116,10 +116,12 @@ func (m *testMember) start(t *testing.T) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { server.Run(ctx) })
-	m.server, m.stop = server, func() {
+	address := m.options.Address
+	m.server, m.stop = server, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
-	}
+		shutDownAcceptedSockets(t, address)
+	})
 	t.Cleanup(m.stop)
 }
 

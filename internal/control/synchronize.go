@@ -182,7 +182,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64,
 		c.etcd.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
 		cancel()
 	}()
-	responses := c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	responses := c.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithCreatedNotify())
 	for {
 		// etcd's client does not close responses while its stream waits for a connection to send on.
 		select {
@@ -191,6 +191,12 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64,
 		case response, isOpen := <-responses:
 			if err := response.Err(); err != nil || !isOpen {
 				return err
+			}
+			// The control plane may also have been replaced between the read at revision and this watch.
+			if response.Created && response.Header.Revision < revision {
+				return fmt.Errorf("the watch has reached a member at revision=%d, expected at least %d", response.Header.Revision, revision)
+			} else if response.Created {
+				continue
 			}
 			if err := apply(response.Events); err != nil {
 				return err
