@@ -372,7 +372,7 @@ episode could wipe 20 disks. It now counts disks.
 | `RebuiltIndexes` requires that `REBUILD` is gone, not that `index.damaged` exists | As strict: only a finished rebuild removes the file |
 | `TestWipedAndOldDisksAreRepaired` counts the catalog's log entries | As strict: the number of rebuilt fragments is still exact |
 | The simulator excuses a paused proxy for up to 1.2 s before its deadline, not 0.4 s | Looser, and narrow: the request must have awaited a prompt reply from the pause to the deadline |
-| It permits a refusal after a search on more than 4 former holders | Looser: a new [permitted refusal](../docs/design/protocol.md#permitted-refusals). The read must have used all 28 requests, and the current version must be unreadable. |
+| It permits a refusal after a search on more than 4 former holders | Looser: a new [permitted refusal](../docs/design/refusals.md). The read must have used all 28 requests, and the current version must be unreadable. |
 | It no longer excuses an update by the bound of 28 | Stricter |
 | It permits a refusal where only an overtaken version is readable | Follows the design, and a new check fails the write-back of such a version |
 | A server that inherits a rolled-back slot counts among the 5 that have lost data | Fewer schedules. The documented assumption says the same. |
@@ -409,3 +409,13 @@ No server logged damage.
 
 **Not traced.** In the first of those runs, one GET passed its deadline while 4 servers were cut off, 54 s after 4 others had restarted. Its history was not saved. At the same point of the second run,
 about 10,000 fragments were still missing, which would permit such a refusal. That run had none.
+
+## Totals of the runs
+
+The sections above have the commit of each run.
+
+| Run | Requests | Violations | Notes |
+|---|---|---|---|
+| All scenarios and tests on 8 AMD EPYC cores, twice, once with [low thresholds](../docs/development/audit.md#low-thresholds) | 838,703 | 0 | |
+| Soaks of 30, 30 and 20 minutes, on 8 such cores each, the last two with low thresholds | 4,147,330 | 0 | 230 lost disks, 450 outages, and 313 additions, drains and replacements. All 79,584 objects ended with 14 fragments. Every refusal was permitted. |
+| [`ecstore bench`](../docs/development/benchmarking.md#several-machines) on 3 proxy machines, and 20 servers on 10 machines, twice: a load of 240,000 new keys, conditional changes of shared hot keys for 5 to 7 minutes, and a read of every key | 1,709,236 | 0 | Power losses of 2 to all storage machines, also during that load, and two-way and one-way partitions. With 2 machines lost, only races were refused, and one GET while repair was probably unfinished. |

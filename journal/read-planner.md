@@ -161,7 +161,7 @@ Its faults are far denser than any cluster's, so the counts only rank the cases.
 | A fault late in a read | 159 | The bound of 28 |
 | Probes and write-backs exceed the budget | 1 | The bound of 28 |
 
-[The protocol](../docs/design/protocol.md#permitted-refusals) has the present counts. The simulator has no large uploads, so their refusals were not counted, nor were those of contending completions.
+[The protocol](../docs/design/refusals.md) has the present counts. The simulator has no large uploads, so their refusals were not counted, nor were those of contending completions.
 
 ## Memory
 

@@ -211,3 +211,34 @@ could leave as few as the 10 that the adoption verifies. Not tried: a returning 
 
 **9449637935, `convergence`.** A key has a proposal without fragments, and three markers of a failed PUT that a conditional version has overtaken. Every 6 s a resolution accepts the proposal again instead of cancelling it.
 The likely cycle is that the markers prevent the cancellation, and each accept renews the records, so `forgetAbandoned` never finds them aged. Not tried: an expired fragment of the marker's version counts as its age.
+
+## A million seeds at 448a247
+
+Of a million fresh seeds at commit 448a247 (`ecstore simulate --first-seed 970000001 --seeds 1000000`), five failed. Seed 970346888 was a
+[fault of the simulator](bugs/simulator-overwrites-upload-record.md), and passes now. Three needed [fences](../docs/formats/fences.md), which version 4 does not create. At version 3 the checks permit those cases. The last is an expected failure in `seeds_test.go`:
+
+| Seed | Failure |
+|---|---|
+| 970999619 | A DELETE with a condition on tags answers 503. Beside the reservation of a failed update it needs 14 promises, but it waits for only 13 |
+
+The [searches](../docs/development/simulator.md#search-for-refusals) still find avoidable refusals:
+`SplittingFinds` about one in 5 core-hours, `PausesNear` 6 in 100,000 seeds, and `SearchFinds` 9 in 5,000.
+
+`go test ./internal/tools/sim -run FourCrashes -script-orders 300` crashes 4 servers during a move in 7,200 schedules, without a refusal.
+
+## How often each permitted refusal occurred
+
+These counts are per million requests, in five million seeds with 182 million requests, before cluster version 4. The simulator's faults are far denser than
+any cluster's, so the counts only rank the [cases](../docs/design/refusals.md). The other cases were not counted or not simulated.
+
+| Case | Per million |
+|---|---|
+| Fewer than 10 slots are reachable | 78,000 |
+| A conditional change is outbid, loses its decision, or meets a proposal with too few fragments | 8,700 |
+| Neither 5 voters nor 10 non-empty replicas are reachable | 6,800 |
+| No current version has 10 reachable fragments, or a tombstone is partly reclaimed | 1,800 |
+| A metadata update races with an expiry | 1,500 |
+| The proxy is paused until shortly before the deadline | 130 |
+| A fault occurs late in a read | 11 |
+| An unfinished version needs too many probes | 0.04 |
+| More than 4 former holders were asked for an older version | 0 |

@@ -149,7 +149,7 @@ twice, in both traces that were read because its disk had been rolled back in be
 | 8292ad0 | 1,000,000 from 30,000,001 | 1 | 1 |
 
 Each fix closed its case, but these counts show no fall in the rate of avoidable refusals. The plan is a greedy heuristic, and each
-batch finds another schedule in which it runs short. [Simulator](../docs/development/simulator.md#result) lists the open failure. The last two were:
+batch finds another schedule in which it runs short. [The simulator's entry](simulator.md#a-million-seeds-at-448a247) lists the open failure. The last two were:
 
 - 30582462, whose fix was not tried: keep a target while a pending first reply can still complete it.
 - 30964271, a [defect of the write](simulator.md#fragments-lost-during-a-commit), fixed in 4b36618.

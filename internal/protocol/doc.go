@@ -7,5 +7,5 @@
 // consume replies and timer events and emit requests through a Sender. Package recovery holds the
 // background work of a server, which decides by a KeyInventory.
 //
-// docs/design/protocol.md gives the rules and the argument for them.
+// docs/design/protocol.md gives the safety argument, and reads.md and writes.md beside it give the rules.
 package protocol

@@ -6,7 +6,7 @@ import (
 
 // The markers of a failed change can stay hidden on MaxUnavailableSlots servers. An unconditional change therefore stores
 // its timestamps on CommitQuorum servers before it sends a marker, so that the quorum of every later change shows them.
-// A reservation is never committed by anyone else, and blocks no read. See docs/design/protocol.md.
+// A reservation is never committed by anyone else, and blocks no read. See docs/design/writes.md.
 
 // Reservation bounds the states that unconditional changes of one key may have sent in a commit.
 type Reservation struct {

@@ -5,7 +5,7 @@ that began 3 s later missed those 4 and was acknowledged. The key then answered 
 
 **Cause.** A quorum can miss 4 markers, so [only the clocks](../failed-changes.md) ordered the two changes.
 
-**Fix.** A change syncs its timestamp on 10 slots before it sends a marker ([rules](../../docs/design/protocol.md#failed-changes)). Every later quorum shows this reservation. The window of 1 s is gone too.
+**Fix.** A change syncs its timestamp on 10 slots before it sends a marker ([rules](../../docs/design/writes.md#failed-changes)). Every later quorum shows this reservation. The window of 1 s is gone too.
 The reservation is a field of the key's `Consensus`, which catch-up, inheritance and reclamation already handle. The client is checked after that round: checked only before it, a
 disconnected client's change could reserve after the client's next one had finished. On a full disk only the reservation of a DELETE may use the space kept for deletions.
 

@@ -11,7 +11,7 @@ at most 4 + 2 servers within its tolerated losses, so none of those is refused. 
 **A failed attempt** let one server that has reclaimed a later tombstone contradict the markers. Both cases then answered 503. But so did an acknowledged object that 4 servers had missed, after a
 restart of all with 4 others down and no disk lost (`TestObjectThatFourReclaimingServersMissedStaysReadable`). No rule on those replies can serve that one and refuse the others.
 
-**Fix.** Each server stores and reports a [marker floor](../../docs/design/recovery.md#marker-floor), up to which its disk has the marker of every live key. One server without a record contradicts any number of markers below its floor,
+**Fix.** Each server stores and reports a [marker floor](../../docs/design/recovery.md#marker-watermark), up to which its disk has the marker of every live key. One server without a record contradicts any number of markers below its floor,
 and five prove the key absent, after which catch-up removes the markers. One does not suffice for that removal, because a resumed virtual machine can be a voter without the markers.
 
 A floor that spreads with every scan, like the other three, was rejected: an old disk would learn it without having the markers. Tombstones do not wait for the floor, since one unrepaired key would then keep them all.
