@@ -20,7 +20,6 @@ Older files use [older terms](../README.md).
 - [Three lost disks destroyed a write](three-lost-disks-destroy-a-write.md)
 - [Tombstones wait for all 14 servers](tombstones-wait-for-all-servers.md)
 - [An unfinished write above 2.5 GiB blocks reads](unfinished-large-write-blocks-reads.md)
-- [A process could miss the changes of a restored control plane](watch-begins-on-a-replaced-control-plane.md)
 - [A write-back committed a version whose fragments were being dropped](write-back-races-with-collection.md)
 - [Wrong counts of unfound objects and usage, an expiry share that nobody scanned, and forgotten dev disks](wrong-counts-and-shares.md)
 
@@ -241,6 +240,7 @@ Older files use [older terms](../README.md).
 - [Two control planes assign one epoch](two-control-planes-assign-one-epoch.md)
 - [Two control planes assign one node ID](two-control-planes-assign-one-node-id.md)
 - [A proxy's upload dropped a key that it could not decrypt](upload-drops-an-undecrypted-key.md)
+- [A process could miss the changes of a restored control plane](watch-begins-on-a-replaced-control-plane.md)
 
 ## Control members
 
