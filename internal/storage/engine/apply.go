@@ -13,20 +13,20 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case o.isCorrupt && !s.admitCorruptRecord(o):
-	case s.salvagesOnlyFragments && (o.kind == recordNamed || o.kind == recordPurge):
-	case s.salvagesOnlyFragments && o.kind == recordMutation:
-		s.applyToFragments(o)
+	case o.isCorrupt && !s.opener.admitCorruptRecord(o):
+	case s.salvagesOnlyFragments() && (o.kind == recordNamed || o.kind == recordPurge):
+	case s.salvagesOnlyFragments() && o.kind == recordMutation:
+		s.opener.applyToFragments(o)
 	case o.kind == recordMutation:
 		s.applyMutation(o.entry, o.partition, &o.mutation, now)
 	case o.kind == recordFragment:
 		// The original of a moved fragment is usually gone when the index is rebuilt.
-		if !o.isMove() || (!s.moveFragment(o, now) && s.isRebuilding) {
-			s.addLiveRecord(o.location)
+		if !o.isMove() || (!s.moveFragment(o, now) && s.isRebuilding()) {
+			s.space.addLiveRecord(o.location)
 			s.landFragment(o, o.location, int64(len(o.data)), now)
 		}
-	case o.belongsToBlob() && s.isRebuilding:
-		s.salvageRecord(o)
+	case o.belongsToBlob() && s.isRebuilding():
+		s.opener.salvageRecord(o)
 	case o.belongsToBlob() && o.isMove():
 		s.moveBlobRecord(o)
 	case o.kind == recordPiece:
@@ -41,11 +41,11 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	if o.entry == nil || o.err != nil || o.completion == nil {
 		return nil
 	}
-	copyKeyState(&s.completedState, &o.entry.state)
-	return &s.completedState
+	copyKeyState(&s.committer.completedState, &o.entry.state)
+	return &s.committer.completedState
 }
 
-// applyMutation requires s.mutex, as do the other functions of this file. e must be pinned.
+// applyMutation requires Store.mutex, as do the other functions of this file. e must be pinned.
 func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, now time.Duration) (isChanged bool) {
 	isChanged = s.changeState(e, partition, now, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
 		return e.state.Apply(mutation, retired)
@@ -58,7 +58,7 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 
 // changeState is the only function that changes the protocol state of a key. change modifies e.state as KeyState.Apply does.
 func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.Duration, change func(retired []protocol.Fragment) ([]protocol.Fragment, bool)) (isChanged bool) {
-	s.captureEntry(e)
+	s.checkpointer.captureEntry(e)
 	before, previousMarker := e.summary, e.state.State.Marker
 	e.shard.mutex.Lock()
 	retired, changed := change(s.retiredBuffer[:0])
@@ -75,7 +75,7 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 	e.summary = summarizeState(&e.state, partition, s.sequence)
 	growth := e.updateCost()
 	// A reader finds each fragment either in the state or in the retired table.
-	if len(retired) != 0 && !s.isReplaying {
+	if len(retired) != 0 && !s.isReplaying() {
 		s.retired.add(e.key, e.state.State.ID.Version, retired, now, now+s.options.GracePeriod)
 	}
 	e.shard.mutex.Unlock()
@@ -86,8 +86,8 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 		if location := retired[index].Location; isBlobLocation(location) {
 			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)
 		} else {
-			s.keepReadable(location, now+s.options.GracePeriod)
-			s.removeLiveRecord(location)
+			s.space.keepReadable(location, now+s.options.GracePeriod)
+			s.space.removeLiveRecord(location)
 		}
 	}
 	s.retiredBuffer = retired
@@ -98,7 +98,7 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 		s.replaceUsage(partition, e.key, previousMarker, marker)
 	}
 	s.recordChange(e, before)
-	s.markEntryDirty(e, growth)
+	s.checkpointer.markEntryDirty(e, growth)
 	return true
 }
 
@@ -121,24 +121,24 @@ func (s *Store) moveFragment(o *operation, now time.Duration) bool {
 	index := findSameFragment(e.state.Fragments, &o.mutation.Fragment)
 	if index < 0 || !s.isOriginal(e.state.Fragments[index].Location, o) {
 		if expiry := s.retired.move(o.key, o.mutation.Fragment.Version, o.movedFrom, o.location); expiry > now {
-			s.keepReadable(o.location, expiry)
+			s.space.keepReadable(o.location, expiry)
 		}
 		return false
 	}
-	s.captureEntry(e)
-	s.addLiveRecord(o.location)
-	s.removeLiveRecord(e.state.Fragments[index].Location)
+	s.checkpointer.captureEntry(e)
+	s.space.addLiveRecord(o.location)
+	s.space.removeLiveRecord(e.state.Fragments[index].Location)
 	e.shard.mutex.Lock()
 	e.state.Fragments[index].Location = o.location
 	e.shard.mutex.Unlock()
-	s.markEntryDirty(e, 0)
+	s.checkpointer.markEntryDirty(e, 0)
 	return true
 }
 
 // isOriginal reports whether move replaces the record at location. The replay of a damaged log may
 // have missed the moves in between.
 func (s *Store) isOriginal(location protocol.Location, move *operation) bool {
-	return location == move.movedFrom || s.isReplaying && s.isMissing(location)
+	return location == move.movedFrom || s.isReplaying() && s.space.isMissing(location)
 }
 
 func findSameFragment(fragments []protocol.Fragment, fragment *protocol.Fragment) int {

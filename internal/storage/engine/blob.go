@@ -97,14 +97,14 @@ func (s *Store) pinBlob(id blobID) (*blob, error) {
 	defer s.mutex.Unlock()
 	b := s.blobs[id]
 	for b == nil {
-		durable := s.getDurableGeneration()
+		durable := s.checkpointer.getDurableGeneration()
 		s.mutex.Unlock()
 		loaded, err := s.index.getBlob(id)
 		s.mutex.Lock()
 		if err != nil {
 			return nil, err
 		}
-		if b = s.blobs[id]; b == nil && durable == s.getDurableGeneration() {
+		if b = s.blobs[id]; b == nil && durable == s.checkpointer.getDurableGeneration() {
 			b = loaded
 		}
 	}
@@ -123,21 +123,21 @@ func (s *Store) unpinBlob(b *blob) {
 	s.evictBlob(b)
 }
 
-// evictBlob requires s.mutex, as do the functions below up to releaseBlobs.
+// evictBlob requires Store.mutex, as do the functions below up to releaseBlobs.
 func (s *Store) evictBlob(b *blob) {
-	if b.pinCount == 0 && b.generation <= s.getDurableGeneration() && s.blobs[b.id] == b {
+	if b.pinCount == 0 && b.generation <= s.checkpointer.getDurableGeneration() && s.blobs[b.id] == b {
 		delete(s.blobs, b.id)
 	}
 }
 
-func (s *Store) markBlobDirty(b *blob) {
-	if b.generation != s.dirty.generation {
+func (cp *checkpointer) markBlobDirty(b *blob) {
+	if b.generation != cp.dirty.generation {
 		const blobBytes, extentBytes = 128, 24
-		b.generation = s.dirty.generation
-		s.blobs[b.id] = b
-		s.dirty.blobs = append(s.dirty.blobs, b)
-		s.dirty.memoryBytes += blobBytes + extentBytes*int64(len(b.extents))
-		s.scheduleCheckpoint()
+		b.generation = cp.dirty.generation
+		cp.store.blobs[b.id] = b
+		cp.dirty.blobs = append(cp.dirty.blobs, b)
+		cp.dirty.memoryBytes += blobBytes + extentBytes*int64(len(b.extents))
+		cp.scheduleCheckpoint()
 	}
 }
 
@@ -145,8 +145,8 @@ func (s *Store) setRelease(id blobID, r release) {
 	if s.releases[id] = r; r.count == 0 {
 		delete(s.releases, id)
 	}
-	s.dirty.releases[id] = struct{}{}
-	s.scheduleCheckpoint()
+	s.checkpointer.dirty.releases[id] = struct{}{}
+	s.checkpointer.scheduleCheckpoint()
 }
 
 func (s *Store) scheduleRelease(id blobID, due time.Duration) {
@@ -156,7 +156,7 @@ func (s *Store) scheduleRelease(id blobID, due time.Duration) {
 
 // appendPiece keeps a release pending for an unfinished blob, which frees it if the upload stops.
 func (s *Store) appendPiece(o *operation, now time.Duration) error {
-	b, mayFollowGap := s.blobs[o.blobID], s.isReplaying && s.recovery.Damage != nil
+	b, mayFollowGap := s.blobs[o.blobID], s.isReplaying() && s.recovery.Damage != nil
 	if b == nil && (o.pieceOffset == 0 || mayFollowGap) {
 		b = &blob{id: o.blobID, referenceCount: 1}
 	}
@@ -171,12 +171,12 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 	}
 	if len(o.data) != 0 {
 		b.extents = append(b.extents, extent{o.pieceOffset + int64(len(o.data)), o.location})
-		s.addLiveRecord(o.location)
+		s.space.addLiveRecord(o.location)
 	}
 	b.hasCorruptPiece = b.hasCorruptPiece || o.isCorrupt
-	s.markBlobDirty(b)
+	s.checkpointer.markBlobDirty(b)
 	switch {
-	case o.hasMore && s.isReplaying:
+	case o.hasMore && s.isReplaying():
 		s.setRelease(b.id, release{count: 1})
 	case o.hasMore:
 		s.setRelease(b.id, release{count: 1, due: now + s.options.UploadTimeout, isUpload: true})
@@ -208,10 +208,10 @@ func (s *Store) moveBlobRecord(o *operation) {
 		return
 	}
 	if location := b.findRecord(&o.record); location != nil && (*location == protocol.Location{} || s.isOriginal(*location, o)) {
-		s.addLiveRecord(o.location)
-		s.removeLiveRecord(*location)
+		s.space.addLiveRecord(o.location)
+		s.space.removeLiveRecord(*location)
 		*location = o.location
-		s.markBlobDirty(b)
+		s.checkpointer.markBlobDirty(b)
 	}
 }
 
@@ -219,7 +219,7 @@ func (s *Store) moveBlobRecord(o *operation) {
 func (s *Store) keepCompositionRecord(b *blob, location protocol.Location) {
 	if s.GetFormat() >= format.Version2 {
 		b.composition = location
-		s.addLiveRecord(location)
+		s.space.addLiveRecord(location)
 	}
 }
 
@@ -232,11 +232,11 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 	}
 	for _, child := range o.blobs {
 		child.referenceCount++
-		s.markBlobDirty(child)
+		s.checkpointer.markBlobDirty(child)
 	}
 	b := &blob{id: o.blobID, referenceCount: 1, isFinished: true, extents: o.children}
 	s.keepCompositionRecord(b, o.location)
-	s.markBlobDirty(b)
+	s.checkpointer.markBlobDirty(b)
 	o.mutation.IsLink = true
 	s.landFragment(o, b.id.getLocation(), b.getSize(), now)
 	return nil
@@ -246,7 +246,7 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 func (s *Store) applyRelease(b *blob, now time.Duration) {
 	b.referenceCount -= min(b.referenceCount, s.releases[b.id].count)
 	s.setRelease(b.id, release{})
-	s.markBlobDirty(b)
+	s.checkpointer.markBlobDirty(b)
 	if b.referenceCount != 0 {
 		return
 	}
@@ -255,10 +255,10 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 			s.scheduleRelease(e.getBlobID(), now)
 		} else {
 			// The grace period has already passed, and no reader has the blob pinned.
-			s.removeLiveRecord(e.location)
+			s.space.removeLiveRecord(e.location)
 		}
 	}
-	s.removeLiveRecord(b.composition)
+	s.space.removeLiveRecord(b.composition)
 	b.extents = nil
 }
 
@@ -275,7 +275,7 @@ func (s *Store) releaseBlobs(now time.Duration) bool {
 	}
 	s.mutex.Unlock()
 	for _, id := range due {
-		if s.isClosed.Load() || s.isBacklogged.Load() {
+		if s.isClosed.Load() || s.checkpointer.isBacklogged.Load() {
 			break
 		}
 		if err := s.releaseBlob(id, now, uploadTime); err != nil {

@@ -58,12 +58,12 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 		o.mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
 		o.encoded, operations = o.encode(o.encoded), append(operations, o)
 	}
-	if err := s.appendGroup(nil, operations); err != nil {
+	if err := s.committer.appendGroup(nil, operations); err != nil {
 		return err
 	}
 	for _, o := range operations {
 		s.sequence++
-		s.addLiveRecord(o.location)
+		s.space.addLiveRecord(o.location)
 		land := &o.mutation
 		land.Fragment.Location = o.location
 		var state protocol.KeyState
@@ -78,8 +78,8 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 		}
 		s.releaseOperation(o)
 	}
-	if s.advancePosition(logPosition{s.log.active.id, s.log.offset}); int64(s.log.offset) >= s.options.SegmentBytes {
-		s.sealSegment(&s.log)
+	if s.advancePosition(logPosition{s.committer.log.active.id, s.committer.log.offset}); int64(s.committer.log.offset) >= s.options.SegmentBytes {
+		s.sealSegment(&s.committer.log)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 
 	"ecstore/internal/object"
 )
@@ -25,14 +27,32 @@ const (
 	// bounds the write amplification.
 	garbageDivisor  = 20
 	nearFullDivisor = 10
-	// unlimitedBytes is Store.spareBytes without a measurement.
+	// unlimitedBytes is capacityAccount.spareBytes without a measurement.
 	unlimitedBytes = math.MaxInt64 / 2
 )
+
+// capacityAccount tracks the free space of the file system and the claims on it, and decides which changes fit.
+type capacityAccount struct {
+	store *Store
+	// mutex orders the updates of disk.
+	mutex sync.Mutex
+	disk  atomic.Pointer[diskSpace]
+	// spareBytes is the free space beyond the reserve, less what has been written since the update of disk.
+	spareBytes atomic.Int64
+	// checkpointBytes bounds what the unfinished and the next checkpoint write, and victimBytes what the running compaction does.
+	checkpointBytes, victimBytes atomic.Int64
+}
+
+func (a *capacityAccount) initialize(s *Store) {
+	a.store = s
+	a.disk.Store(new(diskSpace))
+	a.spareBytes.Store(unlimitedBytes)
+}
 
 // diskSpace is one measurement of the file system.
 type diskSpace struct {
 	capacityBytes, availableBytes int64
-	// headroomBytes is the target of compaction for Store.spareBytes.
+	// headroomBytes is the target of compaction for capacityAccount.spareBytes.
 	headroomBytes int64
 	// marginBytes is the part of the reserve that changes may use. Below it are the segments of compaction, down to
 	// compactionFloor, and then the space for the compactions of Pebble.
@@ -47,10 +67,11 @@ func (o *Options) scaleSegments() {
 	}
 }
 
-// checkFreeSpace updates s.disk and s.spareBytes. A file system that reports no usage has no limit.
-func (s *Store) checkFreeSpace() *diskSpace {
-	s.diskMutex.Lock()
-	defer s.diskMutex.Unlock()
+// checkFreeSpace updates a.disk and a.spareBytes. A file system that reports no usage has no limit.
+func (a *capacityAccount) checkFreeSpace() *diskSpace {
+	s := a.store
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	disk, spareBytes := new(diskSpace), int64(unlimitedBytes)
 	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil {
 		s.mutex.Lock()
@@ -68,20 +89,20 @@ func (s *Store) checkFreeSpace() *diskSpace {
 		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes/4
 		disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
 	}
-	s.spareBytes.Store(spareBytes)
-	s.disk.Store(disk)
+	a.spareBytes.Store(spareBytes)
+	a.disk.Store(disk)
 	return disk
 }
 
-func (s *Store) newNoSpaceError() error {
-	disk := s.disk.Load()
+func (a *capacityAccount) newNoSpaceError() error {
+	disk := a.disk.Load()
 	return fmt.Errorf("%w: available_bytes=%d of capacity_bytes=%d are reserved for deletes and compaction", ErrNoSpace, disk.availableBytes, disk.capacityBytes)
 }
 
 // getLandQueueLimit returns the size up to which the queue admits fragments of key. Only those of the catalog may use the reserve.
-func (s *Store) getLandQueueLimit(key string) int64 {
+func (a *capacityAccount) getLandQueueLimit(key string) int64 {
 	if object.IsCatalogKey(key) {
 		return maxQueuedBytes
 	}
-	return min(maxQueuedBytes, s.getUnclaimedBytes())
+	return min(maxQueuedBytes, a.getUnclaimedBytes())
 }

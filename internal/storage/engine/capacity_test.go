@@ -158,7 +158,7 @@ func TestStoreOpensWithoutFreeSpace(t *testing.T) {
 	}
 	require.True(t, d.GetStats().AreWritesFailing)
 	// The first checkpoint runs in the background, and CheckWrites knows only of a finished one.
-	waitUntil(t, "a failed checkpoint", d.isCheckpointFailing.Load)
+	waitUntil(t, "a failed checkpoint", d.checkpointer.isFailing.Load)
 	require.Equal(t, segments, listFiles(t, d.fileSystem, segmentDirectoryName))
 
 	d.fileSystem.CapacityBytes.Store(smallDiskBytes)

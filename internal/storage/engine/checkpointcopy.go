@@ -24,7 +24,8 @@ type checkpointCopy struct {
 
 // writeCheckpointCopy follows the commit of a checkpoint, and precedes the removal of what the previous one needs.
 // If it cannot replace the file, it removes it, so that a full disk does not prevent the checkpoint that frees space.
-func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
+func (cp *checkpointer) writeCheckpointCopy(c checkpointCopy) error {
+	s := cp.store
 	version := s.GetFormat()
 	if version == 0 {
 		version = s.options.InitialFormat
@@ -33,12 +34,12 @@ func (s *Store) writeCheckpointCopy(c checkpointCopy) error {
 		return nil
 	}
 	// After a crash, the state log of this rebuild may be the only one.
-	if s.isRebuilding {
+	if s.isRebuilding() {
 		if s.recovery.MayLackMarkers {
 			return s.states.log.removeCheckpointCopy()
 		}
-		if !c.header.position.isAfter(s.salvagedPosition.logPosition) {
-			c.header.position = *s.salvagedPosition
+		if !c.header.position.isAfter(s.opener.salvagedPosition.logPosition) {
+			c.header.position = *s.opener.salvagedPosition
 		}
 	}
 	data := codec.AppendString(make([]byte, crc32.Size), string(c.header.encode()))
@@ -60,13 +61,13 @@ func (p logPosition) isAfter(other logPosition) bool {
 }
 
 // hasNewerCheckpointCopy reports whether the index, whose checkpoint record is header, has lost a committed checkpoint.
-func (s *Store) hasNewerCheckpointCopy(header *checkpointRecord) bool {
-	c, err := s.states.log.readCheckpointCopy()
+func (op *opener) hasNewerCheckpointCopy(header *checkpointRecord) bool {
+	c, err := op.store.states.log.readCheckpointCopy()
 	if err != nil || header.states == nil {
 		return false
 	}
 	return c.header.states.start > header.states.start || c.header.states.end > header.states.end ||
-		!s.isRebuilding && c.header.position.isAfter(header.position.logPosition)
+		!op.isRebuilding && c.header.position.isAfter(header.position.logPosition)
 }
 
 func (d directory) removeCheckpointCopy() error {

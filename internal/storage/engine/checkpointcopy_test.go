@@ -155,7 +155,7 @@ func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
 		}
 		rebuilt := openStoppedStore(t, newManualOptions(image.fileSystem))
 		requireRebuiltModel(t, rebuilt, expected)
-		hasResumed = hasResumed || rebuilt.rebuildProgress != 0
+		hasResumed = hasResumed || rebuilt.opener.rebuildProgress != 0
 		require.NoError(t, rebuilt.Close())
 	}
 	require.True(t, hasResumed, "no crash point followed the removal of a state file")
@@ -170,8 +170,9 @@ func TestSalvagedCheckpointDoesNotLowerTheSequence(t *testing.T) {
 	s = openStoppedStore(t, newManualOptions(fileSystem))
 	s.sequence += 1000
 	resumedSequence := s.sequence
-	s.salvageCheckpoint(&s.states.log, 0)
-	require.NotNil(t, s.salvagedPosition)
+	resumed := opener{store: s}
+	resumed.salvageCheckpoint(&s.states.log, 0)
+	require.NotNil(t, resumed.salvagedPosition)
 	require.Equal(t, resumedSequence, s.sequence)
 }
 
@@ -182,5 +183,5 @@ func TestRebuildOfASmallFullDiskWritesFewCheckpoints(t *testing.T) {
 	options := d.options
 	options.Boot = 0
 	// One checkpoint frees each replaced state file, and one ends the rebuild.
-	require.LessOrEqual(t, int(openStoppedStore(t, options).getDurableGeneration()), len(d.states.log.getFiles())+1)
+	require.LessOrEqual(t, int(openStoppedStore(t, options).checkpointer.getDurableGeneration()), len(d.states.log.getFiles())+1)
 }

@@ -19,22 +19,24 @@ const (
 
 // convertIndex moves the key states from the index to a new state log. Until it rewrites the format
 // file it only adds what the previous release ignores, and until its last batch it starts over.
-func (s *Store) convertIndex(header *checkpointRecord) error {
+func (op *opener) convertIndex(header *checkpointRecord) error {
+	s := op.store
 	s.options.Logger.Info("converting the index", "directory", s.options.Directory, "key_count", s.keyCounts[FilterAll])
-	if err := s.copyFormerStates(); err != nil {
+	if err := op.copyFormerStates(); err != nil {
 		return errors.Join(fmt.Errorf("convert the index: %w", err), s.fs.RemoveAll(s.states.log.path))
 	}
 	if err := s.root.writeFormat(s.GetFormat()); err != nil {
 		return err
 	}
 	batch := indexBatch{clearedTables: []byte{formerTableBootCode, formerTableFeed, formerTableListable, formerTableUnlisted}}
-	batch.putUsage(s.dirty.usage)
+	batch.putUsage(s.checkpointer.dirty.usage)
 	header.states = &s.states.committed
 	batch.put([]byte{tableCheckpoint}, header.encode())
 	return s.index.write(&batch)
 }
 
-func (s *Store) copyFormerStates() error {
+func (op *opener) copyFormerStates() error {
+	s := op.store
 	x := s.states
 	if err := errors.Join(s.fs.RemoveAll(x.log.path), createDirectory(s.fs, x.log.path), s.index.makeWritable()); err != nil {
 		return err

@@ -36,7 +36,7 @@ func newUnconvertedStore(t *testing.T) (*vfs.MemFS, *model) {
 	var header checkpointRecord
 	require.NoError(t, s.index.open(false))
 	_, err := s.index.get([]byte{tableCheckpoint}, header.decode)
-	require.NoError(t, errors.Join(err, s.loadSegments(), s.loadTables()))
+	require.NoError(t, errors.Join(err, s.opener.loadSegments(), s.opener.loadTables()))
 	require.NoError(t, s.states.load(*header.states, s.keyCounts[FilterAll]))
 
 	batch := indexBatch{clearedTables: []byte{tableListable, tableUnlisted, tableUsage}}

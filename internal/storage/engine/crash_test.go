@@ -220,11 +220,11 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	s := openStore(t, newManualOptions(fileSystem))
 	writeVersion(t, s, "key", 1, 100)
-	s.beginCheckpoint()
+	s.checkpointer.beginCheckpoint()
 	writeVersion(t, s, "key", 2, 200)
 	waitForBarrier(t, s)
-	s.captureEntries()
-	require.NoError(t, s.finishCheckpoint())
+	s.checkpointer.captureEntries()
+	require.NoError(t, s.checkpointer.finishCheckpoint())
 
 	var stored ViewBuffer
 	_, err := s.readState("key", s.states.appendCandidates(nil, s.states.hashKey("key"), "key"), &stored, true)

@@ -198,7 +198,7 @@ func TestNamedRecordsSurviveOnlyDamageThatLosesNoMarker(t *testing.T) {
 	location := getState(t, s, "key").Fragments[0].Location
 	// The boot's first checkpoint may include the group, so the index of the copies is that of a new store.
 	empty := vfs.NewCrashableMem()
-	require.NoError(t, openStoppedStore(t, newManualOptions(empty)).writeCheckpoint())
+	require.NoError(t, openStoppedStore(t, newManualOptions(empty)).checkpointer.writeCheckpoint())
 
 	fragmentEnd := int64(location.Offset + location.Length)
 	for offset := int64(location.Offset); offset < fragmentEnd+2*recordHeaderBytes; offset++ {
@@ -269,7 +269,7 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	options.SegmentBytes = 8 << 20
 	s = openStore(t, options)
 	// With all keys in one table, no compaction can replace the damaged block.
-	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
+	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() == 1 })
 	require.NoError(t, s.index.current.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
 	levels, err := s.index.current.db.SSTables()
 	require.NoError(t, err)
@@ -327,7 +327,7 @@ func TestCompactionDoesNotCopyDamagedRecord(t *testing.T) {
 	require.NoError(t, s.Close())
 	damageRecord(t, fileSystem, s, damaged)
 	s = openStoppedStore(t, newTestOptions(fileSystem))
-	require.ErrorIs(t, s.compactSegment(s.segments.byID[damaged.Segment]), ErrCorrupt)
+	require.ErrorIs(t, s.compactor.compactSegment(s.segments.byID[damaged.Segment]), ErrCorrupt)
 	s.start()
 	require.NotEqual(t, damaged.Segment, getState(t, s, "key2").Fragments[0].Location.Segment)
 	require.Equal(t, []string{"key1"}, listDamagedKeys(t, s))
@@ -350,9 +350,9 @@ func TestDamagedGroupHeaderHidesNoFragment(t *testing.T) {
 		}
 		s = openStore(t, newManualOptions(fileSystem))
 		if !rebuilds {
-			s.maintenanceMutex.Lock()
-			err := s.compactSegment(s.segments.cloneIndex()[first.Segment])
-			s.maintenanceMutex.Unlock()
+			s.compactor.mutex.Lock()
+			err := s.compactor.compactSegment(s.segments.cloneIndex()[first.Segment])
+			s.compactor.mutex.Unlock()
 			require.NoError(t, err)
 		}
 		requireVersion(t, s, "first", 1, 1000)

@@ -13,11 +13,12 @@ const maxEvacuatedCount = 16
 
 // evacuateOpenRecords copies the records that readers keep open in an otherwise empty segment, so that a slow download
 // keeps its record instead of the segment. The copies are not live, and only the readers' pins protect them.
-func (s *Store) evacuateOpenRecords(now time.Duration) (hasProgressed bool) {
-	g, readers := s.findEvacuableSegment(now)
+func (co *compactor) evacuateOpenRecords(now time.Duration) (hasProgressed bool) {
+	s := co.store
+	g, readers := co.findEvacuableSegment(now)
 	locations := slices.Collect(maps.Keys(readers))
 	for _, location := range locations[:min(len(locations), maxEvacuatedCount)] {
-		if err := s.evacuateRecord(g, location, readers[location]); err != nil {
+		if err := co.evacuateRecord(g, location, readers[location]); err != nil {
 			s.logFailure("cannot copy the record of an open fragment", err)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -29,7 +30,8 @@ func (s *Store) evacuateOpenRecords(now time.Duration) (hasProgressed bool) {
 }
 
 // findEvacuableSegment returns an empty segment of which open records take less than half, and their readers.
-func (s *Store) findEvacuableSegment(now time.Duration) (*segment, map[protocol.Location][]*FragmentReader) {
+func (co *compactor) findEvacuableSegment(now time.Duration) (*segment, map[protocol.Location][]*FragmentReader) {
+	s := co.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for g := range s.space.empty {
@@ -42,7 +44,7 @@ func (s *Store) findEvacuableSegment(now time.Duration) (*segment, map[protocol.
 				openBytes += int64(alignToBlock(groupHeaderBytes + location.Length))
 			}
 		}
-		if 2*openBytes < g.fileBytes && openBytes < s.getUnclaimedBytes()-s.disk.Load().compactionFloor {
+		if 2*openBytes < g.fileBytes && openBytes < s.capacity.getUnclaimedBytes()-s.capacity.disk.Load().compactionFloor {
 			return g, readers
 		}
 	}
@@ -50,7 +52,8 @@ func (s *Store) findEvacuableSegment(now time.Duration) (*segment, map[protocol.
 }
 
 // evacuateRecord relies on its caller being the only goroutine that frees segments.
-func (s *Store) evacuateRecord(g *segment, location protocol.Location, readers []*FragmentReader) error {
+func (co *compactor) evacuateRecord(g *segment, location protocol.Location, readers []*FragmentReader) error {
+	s := co.store
 	if _, err := s.segments.pin(g.id); err != nil {
 		return err
 	}

@@ -11,10 +11,11 @@ import (
 // may be overwritten again before compaction copies them (journal/fragment-log.md).
 const defaultMinSeparatedCount = 32
 
-// separateFragments writes and syncs the fragments of a group with many new keys in Store.fragmentLog, so that the log
+// separateFragments writes and syncs the fragments of a group with many new keys in c.fragmentLog, so that the log
 // needs only references to them. Its other records are garbage after the next checkpoint, and compaction
 // would copy every fragment that lay between them.
-func (s *Store) separateFragments(operations []*operation) error {
+func (c *committer) separateFragments(operations []*operation) error {
+	s := c.store
 	newKeyCount := 0
 	for _, o := range operations {
 		if o.isNewKey && o.needsRecord() {
@@ -24,7 +25,7 @@ func (s *Store) separateFragments(operations []*operation) error {
 	if newKeyCount < s.options.minSeparatedCount || s.GetFormat() < format.Version3 {
 		return nil
 	}
-	w := &s.fragmentLog
+	w := &c.fragmentLog
 	if err := s.ensureSegment(w); err != nil {
 		return err
 	}
@@ -42,7 +43,7 @@ func (s *Store) separateFragments(operations []*operation) error {
 	s.counters.commitBytes.Add(int64(len(group)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.dirty.logBytes += int64(len(group)) // A replay reads them too.
+	s.checkpointer.dirty.logBytes += int64(len(group)) // A replay reads them too.
 	return nil
 }
 
@@ -57,7 +58,7 @@ func (w *logWriter) appendReference(group []byte, target protocol.Location) []by
 
 // resolveReferences replaces the references of a replayed group by their targets. A target was synced
 // before its reference was written, so an invalid one is damage and not a torn write.
-func (s *Store) resolveReferences(operations []*operation) (resolved []*operation, err error) {
+func (op *opener) resolveReferences(operations []*operation) (resolved []*operation, err error) {
 	for _, o := range operations {
 		if o.kind != recordReference {
 			resolved = append(resolved, o)
@@ -65,14 +66,14 @@ func (s *Store) resolveReferences(operations []*operation) (resolved []*operatio
 		}
 		target := o.target
 		// A rebuild scans the segments that remain of the fragment log.
-		if s.releaseOperation(o); s.isRebuilding {
+		if op.store.releaseOperation(o); op.isRebuilding {
 			continue
 		}
-		if o, err = s.readTarget(target); err != nil {
+		if o, err = op.readTarget(target); err != nil {
 			return resolved, err
 		}
 		if o == nil || o.isCorrupt {
-			s.noteFragmentDamage("segment=%016x has no valid record at offset=%d, to which the log refers", target.Segment, target.Offset)
+			op.noteFragmentDamage("segment=%016x has no valid record at offset=%d, to which the log refers", target.Segment, target.Offset)
 		}
 		if o != nil {
 			resolved = append(resolved, o)
@@ -82,9 +83,9 @@ func (s *Store) resolveReferences(operations []*operation) (resolved []*operatio
 }
 
 // readTarget is decodeOperation for the record at target, whose segment may be missing or truncated.
-func (s *Store) readTarget(target protocol.Location) (o *operation, err error) {
-	reader := &s.targetReader
-	err = s.withSegmentFile(target.Segment, func(file vfs.File) error {
+func (op *opener) readTarget(target protocol.Location) (o *operation, err error) {
+	reader := &op.targetReader
+	err = op.withSegmentFile(target.Segment, func(file vfs.File) error {
 		if reader.file = file; reader.segment != target.Segment {
 			reader.segment, reader.window = target.Segment, reader.window[:0]
 		}

@@ -33,7 +33,7 @@ func TestLoadedFragmentsAreCopiedOnlyInFormat1(t *testing.T) {
 		s := openStoppedStore(t, options)
 		loadKeys(t, s, 3000)
 		waitUntil(t, "release of the commits", func() bool {
-			victim, _ := s.chooseVictim(time.Hour, true)
+			victim, _ := s.compactor.chooseVictim(time.Hour, true)
 			stats := s.GetStats()
 			return victim == nil && stats.DiskBytes-s.counters.indexBytes.Load() <= stats.LiveBytes*11/10+options.SegmentBytes
 		})
@@ -47,7 +47,7 @@ func TestFaultsOfTheFragmentLogAreReported(t *testing.T) {
 	s := openStoppedStore(t, newManualOptions(fileSystem))
 	loadKeys(t, s, defaultMinSeparatedCount)
 	location := getState(t, s, "key2").Fragments[0].Location
-	require.Equal(t, s.fragmentLog.active.id, location.Segment)
+	require.Equal(t, s.committer.fragmentLog.active.id, location.Segment)
 	reopen := func(injectFault func(vfs.FS)) *Store {
 		damaged := cloneSynced(fileSystem)
 		injectFault(damaged)

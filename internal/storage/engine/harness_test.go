@@ -50,7 +50,7 @@ func openStoppedStore(t testing.TB, options Options) *Store {
 	s, err := openStopped(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
-	s.checkFreeSpace()
+	s.capacity.checkFreeSpace()
 	return s
 }
 
@@ -63,14 +63,14 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 func requestCheckpoint(t testing.TB, s *Store) {
 	t.Helper()
 	s.mutex.Lock()
-	expected := s.dirty.generation
+	expected := s.checkpointer.dirty.generation
 	s.mutex.Unlock()
 	waitUntil(t, "checkpoint", func() bool {
-		if s.getDurableGeneration() >= expected {
+		if s.checkpointer.getDurableGeneration() >= expected {
 			return true
 		}
-		s.checkpointScheduled.notify()
-		s.checkpointDue.notify()
+		s.checkpointer.scheduled.notify()
+		s.checkpointer.due.notify()
 		return false
 	})
 }

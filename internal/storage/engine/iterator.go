@@ -64,8 +64,8 @@ func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
 	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1, slice: s.beginTimeSlice()}
 	s.mutex.Lock()
-	unindexed := map[*unindexedKeys][]string{s.dirty.unindexed: s.dirty.unindexed.keys}
-	if c := s.unfinished; c != nil {
+	unindexed := map[*unindexedKeys][]string{s.checkpointer.dirty.unindexed: s.checkpointer.dirty.unindexed.keys}
+	if c := s.checkpointer.unfinished; c != nil {
 		unindexed[c.unindexed] = c.unindexed.keys
 	}
 	for _, table := range tables {

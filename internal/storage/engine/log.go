@@ -34,12 +34,13 @@ type logWriter struct {
 }
 
 // appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
-func (s *Store) appendGroup(appliedRecords []byte, operations []*operation) error {
-	if err := s.ensureSegment(&s.log); err != nil {
+func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) error {
+	s := c.store
+	if err := s.ensureSegment(&c.log); err != nil {
 		return err
 	}
-	group := s.log.buildGroup(appliedRecords, operations)
-	if err := s.writeToSegment(&s.log, group); err != nil {
+	group := c.log.buildGroup(appliedRecords, operations)
+	if err := s.writeToSegment(&c.log, group); err != nil {
 		return err
 	}
 	s.counters.commitBytes.Add(int64(len(group)))
@@ -67,9 +68,9 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 		s.sealFailedSegment(w)
 		return err
 	}
-	s.spareBytes.Add(-int64(len(group)))
-	if w == &s.compacted {
-		s.victimBytes.Store(max(s.victimBytes.Load()-int64(len(group)), 0))
+	s.capacity.spareBytes.Add(-int64(len(group)))
+	if w == &s.compactor.output {
+		s.capacity.victimBytes.Store(max(s.capacity.victimBytes.Load()-int64(len(group)), 0))
 	}
 	w.offset += uint32(len(group))
 	return nil
@@ -77,9 +78,9 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 
 // getExtensionBytes returns the length of the zeros that follow the next group of w.
 func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
-	end, disk := int64(w.offset)+int64(groupBytes), s.disk.Load()
+	end, disk := int64(w.offset)+int64(groupBytes), s.capacity.disk.Load()
 	// Only the writer changes fileBytes of an active segment.
-	if w != &s.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk.isLow {
+	if w != &s.committer.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk.isLow {
 		return 0
 	}
 	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (blockBytes - 1)
@@ -158,14 +159,14 @@ func (s *Store) ensureSegment(w *logWriter) error {
 func (s *Store) beginSegment(w *logWriter) error {
 	g := &segment{id: uint64(s.lastSegmentCounter.Add(1))<<32 | uint64(rand.Uint32()), isActive: true}
 	path := s.segments.getPath(g.id)
-	if free, isFound := s.takeFreeFile(); isFound {
+	if free, isFound := s.space.takeFreeFile(); isFound {
 		if s.fs.Rename(s.segments.getPath(free.id), path) == nil {
 			g.fileBytes = free.fileBytes
 		} else {
-			s.deleteSegmentFile(free.id)
+			s.space.deleteSegmentFile(free.id)
 		}
 	}
-	s.checkFreeSpace()
+	s.capacity.checkFreeSpace()
 	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		if err = syncDirectory(s.fs, s.segments.directory); err != nil {
@@ -173,8 +174,8 @@ func (s *Store) beginSegment(w *logWriter) error {
 		}
 	}
 	if err != nil {
-		s.deleteSegmentFile(g.id)
-		return errors.Join(err, s.checkDirectory())
+		s.space.deleteSegmentFile(g.id)
+		return errors.Join(err, s.watchdog.checkDirectory())
 	}
 	g.pinCount.Add(1)
 	if w.file, err = s.segments.attachFile(g, file); err != nil {
@@ -182,8 +183,8 @@ func (s *Store) beginSegment(w *logWriter) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.registerSegment(g)
-	if w.active, w.offset = g, 0; w == &s.log {
+	s.space.registerSegment(g)
+	if w.active, w.offset = g, 0; w == &s.committer.log {
 		w.previous = s.applied.logPosition
 	}
 	return nil
@@ -196,11 +197,11 @@ func (s *Store) sealSegment(w *logWriter) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if w.active.isActive = false; w == &s.log {
+	if w.active.isActive = false; w == &s.committer.log {
 		s.applied.isSealed = true
 	}
 	// The segment can be freed only after a checkpoint whose position is past it.
-	s.adjustLiveBytes(w.active, 0)
+	s.space.adjustLiveBytes(w.active, 0)
 	w.active.unpin()
 	w.active, w.file = nil, nil
 }
@@ -211,10 +212,10 @@ func (s *Store) sealFailedSegment(w *logWriter) {
 	g := w.active
 	s.sealSegment(w)
 	s.mutex.Lock()
-	isUnused := w.offset == 0 && s.segments.byID[g.id] == g && s.tryUnregisterSegment(g)
+	isUnused := w.offset == 0 && s.segments.byID[g.id] == g && s.space.tryUnregisterSegment(g)
 	s.mutex.Unlock()
 	if isUnused {
-		s.deleteSegmentFile(g.id)
+		s.space.deleteSegmentFile(g.id)
 	}
 }
 

@@ -15,7 +15,8 @@ const indexTableSuffix = ".sst"
 
 // verifyUnlistedCheckpoint follows the replay. position is that of a checkpoint which the manifest does not list. If a crash has
 // preceded its commit, nothing was freed for it. Otherwise the manifest has lost its end, and the index lacks the copies of compaction.
-func (s *Store) verifyUnlistedCheckpoint(position logPosition) error {
+func (op *opener) verifyUnlistedCheckpoint(position logPosition) error {
+	s := op.store
 	if len(s.space.missing) != 0 || s.recovery.MayLackMarkers || position.isAfter(s.applied.logPosition) {
 		return errors.New("its manifest lacks a checkpoint, and segments of the previous one are missing")
 	}

@@ -49,11 +49,11 @@ func TestCorruptManifestIsDistinguishedFromATornOne(t *testing.T) {
 // compactAndDeleteSegments moves the live records of the stopped store s to a compacted segment, and deletes the others.
 func compactAndDeleteSegments(t *testing.T, s *Store) {
 	for _, g := range s.segments.cloneIndex() {
-		require.NoError(t, s.compactSegment(g))
+		require.NoError(t, s.compactor.compactSegment(g))
 	}
-	require.NoError(t, s.writeCheckpoint())
-	s.freeEmptySegments(24 * time.Hour)
-	s.deleteFreeFiles(24 * time.Hour)
+	require.NoError(t, s.checkpointer.writeCheckpoint())
+	s.space.freeEmptySegments(24 * time.Hour)
+	s.space.deleteFreeFiles(24 * time.Hour)
 	require.Len(t, s.segments.byID, 1)
 }
 

@@ -291,7 +291,7 @@ func requireNoLeak(t testing.TB, s *Store) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return s.space.liveBytes == 0 && s.space.fileBytes <= s.options.SegmentBytes && len(s.space.free) == 0 &&
-			len(s.blobs) == 0 && len(s.releases) == 0 && len(s.dirty.unindexed.keys) == 0 && !s.dirty.isScheduled && s.unfinished == nil
+			len(s.blobs) == 0 && len(s.releases) == 0 && len(s.checkpointer.dirty.unindexed.keys) == 0 && !s.checkpointer.dirty.isScheduled && s.checkpointer.unfinished == nil
 	})
 	tableKeyCount, _ := s.states.measureTables()
 	require.Zero(t, tableKeyCount)

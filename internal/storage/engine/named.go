@@ -49,12 +49,12 @@ func (s *Store) ListRecords(prefix string) iter.Seq2[string, []byte] {
 	}
 }
 
-// setNamedRecord requires s.mutex.
+// setNamedRecord requires Store.mutex.
 func (s *Store) setNamedRecord(name string, value []byte) {
 	name = strings.Clone(name)
 	if s.named[name] = bytes.Clone(value); len(value) == 0 {
 		delete(s.named, name)
 	}
-	s.dirty.named[name] = struct{}{}
-	s.scheduleCheckpoint()
+	s.checkpointer.dirty.named[name] = struct{}{}
+	s.checkpointer.scheduleCheckpoint()
 }

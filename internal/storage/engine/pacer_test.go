@@ -74,8 +74,8 @@ func TestChangesReadOneAtATimeFromACongestedDisk(t *testing.T) {
 	writeStoredKeys(t, s)
 	require.NoError(t, s.Close())
 	s = openStoppedStore(t, options)
-	s.pacer.meanRead.Store(int64(4 * fastReadDuration))
-	s.pacer.observe(0, 0, 0)
+	s.committer.pacer.meanRead.Store(int64(4 * fastReadDuration))
+	s.committer.pacer.observe(0, 0, 0)
 	readCount.Store(0)
 	for number := uint64(1); number <= congestedLoadsPerGoroutine; number++ {
 		require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newDelete(2*storedKeyCount), nil, nil))

@@ -28,7 +28,7 @@ type recentChange struct {
 	matches  [filterCount]bool
 }
 
-// getPartition requires s.mutex, as do the functions below up to PartitionStats.
+// getPartition requires Store.mutex, as do the functions below up to PartitionStats.
 func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
 	p := s.partitions[id]
 	if p == nil {
@@ -56,7 +56,7 @@ func (s *Store) recordChange(e *entry, before keySummary) {
 	s.countKey(p, &e.summary, 1)
 	change := &p.changes[e.changeIndex]
 	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
-	if d := &s.dirty; e.unindexedGeneration != d.generation && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
+	if d := &s.checkpointer.dirty; e.unindexedGeneration != d.generation && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
 		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, e.key)
 	}
 }
@@ -68,9 +68,9 @@ func (s *Store) countKey(p *partitionState, summary *keySummary, delta int64) {
 			s.keyCounts[filter] += delta
 		}
 	}
-	if p.generation != s.dirty.generation {
-		p.generation = s.dirty.generation
-		s.dirty.partitions = append(s.dirty.partitions, p)
+	if p.generation != s.checkpointer.dirty.generation {
+		p.generation = s.checkpointer.dirty.generation
+		s.checkpointer.dirty.partitions = append(s.checkpointer.dirty.partitions, p)
 	}
 }
 

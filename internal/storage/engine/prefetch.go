@@ -125,10 +125,10 @@ func prefetchRecords(operations []*operation) {
 func (s *Store) prefetchPartitions(operationCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if operationCount < len(s.dirty.partitions)/2 {
+	if operationCount < len(s.checkpointer.dirty.partitions)/2 {
 		return
 	}
-	for _, p := range s.dirty.partitions {
+	for _, p := range s.checkpointer.dirty.partitions {
 		size := unsafe.Sizeof(recentChange{})
 		prefetch.OwnValue(p)
 		prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(p.changes)))+uintptr(len(p.changes))*size, 2*size)

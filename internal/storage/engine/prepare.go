@@ -41,7 +41,7 @@ func (s *Store) loadDependencies(o *operation) (err error) {
 		}
 	}
 	switch {
-	case s.isRebuilding:
+	case s.isRebuilding():
 	case o.belongsToBlob() && (o.pieceOffset != 0 || o.isMove()):
 		// A blob that does not exist yet may be begun by an earlier piece of the same group.
 		if _, err = s.pinBlobFor(o, o.blobID); errors.Is(err, ErrNotFound) {
@@ -109,7 +109,7 @@ func (s *Store) findSource(source protocol.Source, index protocol.Slot) (protoco
 // runLoads calls run concurrently for each index below count, and returns when all calls have.
 func (s *Store) runLoads(count int, run func(index int)) {
 	goroutineCount := count / loadsPerGoroutine
-	if s.pacer.isCongested.Load() {
+	if s.committer.pacer.isCongested.Load() {
 		goroutineCount = count / congestedLoadsPerGoroutine
 	}
 	var next atomic.Int64

@@ -24,18 +24,20 @@ type holePuncher struct {
 }
 
 // lacksCheckpointSpace reports whether the next checkpoint would leave compaction no space.
-func (s *Store) lacksCheckpointSpace() bool {
+func (op *opener) lacksCheckpointSpace() bool {
+	s := op.store
 	s.measureIndex()
-	return s.checkFreeSpace().capacityBytes != 0 && s.getUnclaimedBytes() < s.disk.Load().compactionFloor+s.options.SegmentBytes
+	return s.capacity.checkFreeSpace().capacityBytes != 0 && s.capacity.getUnclaimedBytes() < s.capacity.disk.Load().compactionFloor+s.options.SegmentBytes
 }
 
 // startPuncher precedes the replay.
-func (s *Store) startPuncher() {
+func (op *opener) startPuncher() {
+	s := op.store
 	s.measureIndex()
-	if s.puncher.err = s.states.log.punchFailedAppends(s.states.committed.end); s.puncher.err != nil {
-		s.logFailure("cannot deallocate the garbage of the state log", s.puncher.err)
+	if op.puncher.err = s.states.log.punchFailedAppends(s.states.committed.end); op.puncher.err != nil {
+		s.logFailure("cannot deallocate the garbage of the state log", op.puncher.err)
 	}
-	s.punchSegments(false)
+	op.punchSegments(false)
 }
 
 // punchFailedAppends deallocates what follows the committed records of each file. A failed checkpoint has left there all
@@ -64,51 +66,53 @@ func withPunchedFile(fileSystem vfs.FS, path string, punch func(vfs.File) error)
 
 // advancePuncher follows each replayed group, and with isFinal the last. A damaged log gets no checkpoint before
 // finishRecovery has recorded the damage.
-func (s *Store) advancePuncher(isFinal bool) {
-	p := s.puncher
-	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.checkpointBytes.Load() < s.disk.Load().availableBytes {
+func (op *opener) advancePuncher(isFinal bool) {
+	s := op.store
+	p := op.puncher
+	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.capacity.checkpointBytes.Load() < s.capacity.disk.Load().availableBytes {
 		return
 	}
-	if p.err = s.writeCheckpoint(); p.err != nil {
-		s.isCheckpointFailing.Store(true)
+	if p.err = s.checkpointer.writeCheckpoint(); p.err != nil {
+		s.checkpointer.isFailing.Store(true)
 		s.logFailure("cannot free space for a checkpoint", p.err)
 		return
 	}
-	s.punchSegments(isFinal)
+	op.punchSegments(isFinal)
 }
 
 // punchSegments requires that nothing has changed since the last checkpoint. Until isReplayed, it leaves the segments
 // outside the log alone, because the rest of the log may refer to their records.
-func (s *Store) punchSegments(isReplayed bool) {
-	p := s.puncher
+func (op *opener) punchSegments(isReplayed bool) {
+	s := op.store
+	p := op.puncher
 	segments := slices.DeleteFunc(slices.Collect(maps.Values(s.segments.byID)), func(g *segment) bool {
 		return !isReplayed && g.id > s.applied.segment || s.space.missing[g] || p.offsets[g.id] == unknownEnd || g.fileBytes-g.liveBytes < blockBytes
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.fileBytes-b.liveBytes, a.fileBytes-a.liveBytes) })
 	for _, g := range segments[:min(len(segments), maxPunchedSegmentCount)] {
-		if s.checkFreeSpace(); p.err != nil || s.getReleasableBytes() > 0 {
+		if s.capacity.checkFreeSpace(); p.err != nil || s.capacity.getReleasableBytes() > 0 {
 			break
 		}
-		p.err = withPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return s.punchSegment(file, g, isReplayed) })
+		p.err = withPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
 		if p.err != nil {
 			s.logFailure("cannot deallocate the garbage of a segment", p.err)
 		}
 	}
-	s.checkFreeSpace()
+	s.capacity.checkFreeSpace()
 }
 
-func (s *Store) punchSegment(file vfs.File, g *segment, isReplayed bool) error {
-	reader, offsets := groupReader{file: file, segment: g.id}, s.puncher.offsets
+func (op *opener) punchSegment(file vfs.File, g *segment, isReplayed bool) error {
+	reader, offsets := groupReader{file: file, segment: g.id}, op.puncher.offsets
 	for {
 		header, isFound, err := reader.findHeader(offsets[g.id])
 		if !isFound {
 			offsets[g.id] = unknownEnd
 			return err
 		}
-		if !isReplayed && (header.previous == noPredecessor || g.id == s.applied.segment && header.getEnd() > s.applied.offset) {
+		if !isReplayed && (header.previous == noPredecessor || g.id == op.store.applied.segment && header.getEnd() > op.store.applied.offset) {
 			return nil
 		}
-		if err := s.punchGroup(file, &reader, &header); err != nil {
+		if err := op.punchGroup(file, &reader, &header); err != nil {
 			return err
 		}
 		offsets[g.id] = header.getEnd()
@@ -117,14 +121,14 @@ func (s *Store) punchSegment(file vfs.File, g *segment, isReplayed bool) error {
 
 // punchGroup deallocates a group without a live record. In another, it keeps each block with the header of a record,
 // which leads a reader to the next one.
-func (s *Store) punchGroup(file vfs.File, reader *groupReader, header *groupHeader) error {
+func (op *opener) punchGroup(file vfs.File, reader *groupReader, header *groupHeader) error {
 	group, err := reader.read(header.start.offset, header.length)
 	if err != nil {
 		return err
 	}
 	type hole struct{ start, end uint32 }
 	var holes []hole
-	hasLiveRecord, c := false, compaction{store: s}
+	hasLiveRecord, c := false, compaction{store: op.store}
 	for location, encoded := range splitRecords(header, group) {
 		var r record
 		isLive := verifyChecksum(encoded, location) != nil || r.decode(encoded) != nil

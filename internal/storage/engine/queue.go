@@ -217,7 +217,7 @@ func (q *operationQueue) deferBulkUploads(operations []*operation) (kept []*oper
 	return kept
 }
 
-func (q *operationQueue) discharge(byteCount int64) {
+func (q *operationQueue) releaseBytes(byteCount int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.byteCount -= byteCount
@@ -228,23 +228,4 @@ func (q *operationQueue) close() {
 	defer q.mutex.Unlock()
 	q.isClosed = true
 	q.wakeup.notify()
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) clear() {
-	select {
-	case <-s:
-	default:
-	}
 }

@@ -23,7 +23,7 @@ func drainQueue(t *testing.T, operations []*operation) (ordered []*operation, ba
 		require.NotEmpty(t, batch.operations)
 		for _, o := range batch.operations {
 			ordered, batchNumbers[o] = append(ordered, o), batch.number
-			q.discharge(o.queuedBytes)
+			q.releaseBytes(o.queuedBytes)
 		}
 	}
 	require.Len(t, batchNumbers, len(operations))

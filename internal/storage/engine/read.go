@@ -116,7 +116,7 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	start, call := s.getUptime(), s.monitor.beginCall()
 	count, err := file.ReadAt(buffer, offset)
 	s.monitor.endCall(call)
-	s.pacer.observeRead(s.getUptime()-start, len(buffer))
+	s.committer.pacer.observeRead(s.getUptime()-start, len(buffer))
 	if count == len(buffer) {
 		return nil
 	}

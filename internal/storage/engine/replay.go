@@ -24,57 +24,58 @@ type replaySpan struct {
 }
 
 // noteDamage records that any acknowledged change may be lost, and keeps the first evidence of that.
-func (s *Store) noteDamage(format string, arguments ...any) {
-	if s.recovery.MayLackMarkers || s.salvagesOnlyFragments {
+func (op *opener) noteDamage(format string, arguments ...any) {
+	s := op.store
+	if s.recovery.MayLackMarkers || op.salvagesOnlyFragments {
 		return
 	}
 	earlier := s.recovery.Damage
 	s.recovery.Damage, s.recovery.MayLackMarkers = nil, true
-	if s.noteFragmentDamage(format, arguments...); earlier != nil {
+	if op.noteFragmentDamage(format, arguments...); earlier != nil {
 		s.recovery.Damage = fmt.Errorf("%w; %w", earlier, s.recovery.Damage)
 	}
 }
 
 // noteFragmentDamage is noteDamage for evidence that concerns only fragments.
-func (s *Store) noteFragmentDamage(format string, arguments ...any) {
-	if s.recovery.Damage == nil {
-		s.recovery.Damage = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+func (op *opener) noteFragmentDamage(format string, arguments ...any) {
+	if op.store.recovery.Damage == nil {
+		op.store.recovery.Damage = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 	}
 }
 
 // replayLog applies the groups after s.applied. No other goroutine is running yet.
-func (s *Store) replayLog() error {
-	s.isReplaying = true
-	defer func() { s.isReplaying, s.targetReader = false, groupReader{} }()
-	spans, err := s.findReplaySpans(*cmp.Or(s.salvagedPosition, &s.applied))
+func (op *opener) replayLog() error {
+	op.isReplaying = true
+	defer func() { op.isReplaying, op.targetReader = false, groupReader{} }()
+	spans, err := op.findReplaySpans(*cmp.Or(op.salvagedPosition, &op.store.applied))
 	if err != nil {
 		return err
 	}
-	if s.puncher != nil {
-		s.startPuncher()
+	if op.puncher != nil {
+		op.startPuncher()
 	}
-	if s.salvagedPosition != nil {
-		if err := s.salvageFragments(s.replayCheckpointedLog); err != nil {
+	if op.salvagedPosition != nil {
+		if err := op.salvageFragments(op.replayCheckpointedLog); err != nil {
 			return err
 		}
 	}
-	if err := s.replaySpans(spans); err != nil {
+	if err := op.replaySpans(spans); err != nil {
 		return err
 	}
-	s.applied.isSealed = true
-	if !s.isRebuilding {
-		s.advancePuncher(true)
+	op.store.applied.isSealed = true
+	if !op.isRebuilding {
+		op.advancePuncher(true)
 		return nil
 	}
-	if err := s.salvageFragments(s.salvageCompactedSegments); err != nil {
+	if err := op.salvageFragments(op.salvageCompactedSegments); err != nil {
 		return err
 	}
-	return s.landSalvagedBlobs()
+	return op.landSalvagedBlobs()
 }
 
-func (s *Store) replaySpans(spans []replaySpan) error {
+func (op *opener) replaySpans(spans []replaySpan) error {
 	for _, span := range spans {
-		err := s.withGroupReader(span.segment, func(reader *groupReader) error { return s.replaySegment(reader, span) })
+		err := op.withGroupReader(span.segment, func(reader *groupReader) error { return op.replaySegment(reader, span) })
 		if err != nil {
 			return err
 		}
@@ -84,9 +85,9 @@ func (s *Store) replaySpans(spans []replaySpan) error {
 
 // withGroupReader syncs the segment first: after a process crash the page cache can hold a group
 // that the disk does not, and the replay is about to report it as durable.
-func (s *Store) withGroupReader(id uint64, use func(*groupReader) error) error {
-	return s.withSegmentFile(id, func(file vfs.File) error {
-		if err := file.SyncData(); err != nil && !s.isReadOnly() {
+func (op *opener) withGroupReader(id uint64, use func(*groupReader) error) error {
+	return op.withSegmentFile(id, func(file vfs.File) error {
+		if err := file.SyncData(); err != nil && !op.store.isReadOnly() {
 			return fmt.Errorf("sync segment=%016x: %w", id, err)
 		}
 		return use(&groupReader{file: file, segment: id})
@@ -94,17 +95,17 @@ func (s *Store) withGroupReader(id uint64, use func(*groupReader) error) error {
 }
 
 // withSegmentFile notes a missing segment as damage, without calling use.
-func (s *Store) withSegmentFile(id uint64, use func(vfs.File) error) error {
-	g, err := s.segments.pin(id)
+func (op *opener) withSegmentFile(id uint64, use func(vfs.File) error) error {
+	g, err := op.store.segments.pin(id)
 	if err == nil {
 		defer g.unpin()
 		var file vfs.File
-		if file, err = s.segments.getFile(g); err == nil {
+		if file, err = op.store.segments.getFile(g); err == nil {
 			return use(file)
 		}
 	}
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {
-		s.noteDamage("segment=%016x of the log tail is missing", id)
+		op.noteDamage("segment=%016x of the log tail is missing", id)
 		return nil
 	}
 	return err
@@ -112,19 +113,19 @@ func (s *Store) withSegmentFile(id uint64, use func(vfs.File) error) error {
 
 // findReplaySpans follows the links from the newest segment back to the checkpoint. They give the
 // exact end of every segment but the newest, and bypass segments whose only write failed.
-func (s *Store) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan, err error) {
+func (op *opener) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan, err error) {
 	expected, isLinked := logPosition{}, false
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.segments.byID))) {
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(op.store.segments.byID))) {
 		if id <= checkpoint.segment {
 			break
 		}
 		// After the checkpoint, only a segment outside the log can have live records yet.
-		if isLinked && id > expected.segment || s.segments.byID[id].liveBytes != 0 {
+		if isLinked && id > expected.segment || op.store.segments.byID[id].liveBytes != 0 {
 			continue
 		}
 		var header groupHeader
 		var isFound bool
-		if err := s.withGroupReader(id, func(reader *groupReader) (err error) {
+		if err := op.withGroupReader(id, func(reader *groupReader) (err error) {
 			header, isFound, err = reader.findHeader(0)
 			return err
 		}); err != nil {
@@ -137,7 +138,7 @@ func (s *Store) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan,
 		if isLinked && id == expected.segment && isFound {
 			end = expected.offset
 		} else if isLinked {
-			s.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.segment)
+			op.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.segment)
 		}
 		if isLinked = isFound; isFound {
 			spans, expected = append(spans, replaySpan{id, 0, end}), header.previous
@@ -147,7 +148,7 @@ func (s *Store) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan,
 	if isLinked && expected.segment == checkpoint.segment {
 		last.end = expected.offset
 	} else if isLinked {
-		s.noteDamage("segment=%016x of the log tail is missing", expected.segment)
+		op.noteDamage("segment=%016x of the log tail is missing", expected.segment)
 	}
 	if !checkpoint.isSealed {
 		spans = append(spans, last)
@@ -156,16 +157,17 @@ func (s *Store) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan,
 	return spans, nil
 }
 
-func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
+func (op *opener) replaySegment(reader *groupReader, span replaySpan) error {
+	s := op.store
 	g := s.segments.byID[span.segment]
 	if g.fileBytes < int64(span.start) {
-		s.noteDamage("segment=%016x is truncated to size=%d, before the checkpoint", g.id, g.fileBytes)
+		op.noteDamage("segment=%016x is truncated to size=%d, before the checkpoint", g.id, g.fileBytes)
 	}
 	// The segment must stay until a checkpoint is past it, even if it has no live record.
-	defer s.adjustLiveBytes(g, 0)
+	defer s.space.adjustLiveBytes(g, 0)
 	s.applied = appliedPosition{logPosition: logPosition{span.segment, span.start}}
 	findGroup := reader.findHeader
-	if s.isRebuilding {
+	if op.isRebuilding {
 		findGroup = reader.findGroup
 	}
 	for offset := span.start; offset < span.end; {
@@ -175,15 +177,15 @@ func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
 		}
 		isFound = isFound && header.start.offset < span.end
 		if (isFound && header.start.offset != offset) || (!isFound && span.end != unknownEnd) {
-			s.noteDamage("segment=%016x has no valid group at offset=%d", span.segment, offset)
+			op.noteDamage("segment=%016x has no valid group at offset=%d", span.segment, offset)
 		}
 		if !isFound {
 			return nil
 		}
-		if err := s.replayGroup(reader, &header, span.end != unknownEnd); err != nil {
+		if err := op.replayGroup(reader, &header, span.end != unknownEnd); err != nil {
 			return err
 		}
-		s.advancePuncher(false)
+		op.advancePuncher(false)
 		offset = header.getEnd()
 	}
 	return nil
@@ -191,7 +193,8 @@ func (s *Store) replaySegment(reader *groupReader, span replaySpan) error {
 
 // replayGroup discards a group with an invalid record if it is the last of the log, because then it
 // is a torn write. Any other group was synced, so its valid records are salvaged.
-func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSynced bool) error {
+func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownSynced bool) error {
+	s := op.store
 	operations, cause, err := decodeGroup(reader, header)
 	defer func() {
 		for _, o := range operations {
@@ -207,11 +210,11 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 		return err
 	}
 	if cause != nil && hasOnlyCorruptFragments(header, operations) {
-		s.noteFragmentDamage("a fragment of a synced group is damaged: %v", cause)
+		op.noteFragmentDamage("a fragment of a synced group is damaged: %v", cause)
 	} else if cause != nil {
-		s.noteDamage("a synced group is damaged: %v", cause)
+		op.noteDamage("a synced group is damaged: %v", cause)
 	}
-	if operations, err = s.resolveReferences(operations); err != nil {
+	if operations, err = op.resolveReferences(operations); err != nil {
 		return err
 	}
 	// A composition begins a group, so its children exist before the group is prepared.
@@ -230,8 +233,8 @@ func (s *Store) replayGroup(reader *groupReader, header *groupHeader, isKnownSyn
 	if header.previous != noPredecessor {
 		s.advancePosition(logPosition{header.start.segment, header.getEnd()})
 	}
-	if s.isRebuilding && s.dirty.isDue {
-		return s.writeCheckpoint()
+	if op.isRebuilding && s.checkpointer.dirty.isDue {
+		return s.checkpointer.writeCheckpoint()
 	}
 	return nil
 }
@@ -299,12 +302,12 @@ func decodeOperation(encoded []byte, location protocol.Location) (_ *operation, 
 	return nil, cause, nil
 }
 
-// admitCorruptRecord reports whether to apply o, which must displace nothing. It requires s.mutex.
-func (s *Store) admitCorruptRecord(o *operation) bool {
-	if o.kind == recordPiece && s.isRebuilding {
+// admitCorruptRecord reports whether to apply o, which must displace nothing. It requires Store.mutex.
+func (op *opener) admitCorruptRecord(o *operation) bool {
+	if o.kind == recordPiece && op.isRebuilding {
 		return true
 	}
-	if b := cmp.Or(s.blobs[o.blobID], new(blob)); o.isMove() && !s.isRebuilding || b.getSize() != o.pieceOffset {
+	if b := cmp.Or(op.store.blobs[o.blobID], new(blob)); o.isMove() && !op.isRebuilding || b.getSize() != o.pieceOffset {
 		return false
 	}
 	if o.entry == nil {

@@ -34,26 +34,26 @@ const (
 	maxRequiredEntryBytes = 1024
 )
 
-// getFloor returns the least Store.getUnclaimedBytes that a change of class may leave.
+// getFloor returns the least capacityAccount.getUnclaimedBytes that a change of class may leave.
 func (d *diskSpace) getFloor(class spaceClass) int64 { return -d.marginBytes * int64(class) / 4 }
 
 // getUnclaimedBytes returns the free space beyond the reserve once the checkpoints and the running compaction have been written.
-func (s *Store) getUnclaimedBytes() int64 {
-	return s.spareBytes.Load() - s.checkpointBytes.Load() - s.victimBytes.Load()
+func (a *capacityAccount) getUnclaimedBytes() int64 {
+	return a.spareBytes.Load() - a.checkpointBytes.Load() - a.victimBytes.Load()
 }
 
 // getReleasableBytes returns the unclaimed space above the floor of classRelease.
-func (s *Store) getReleasableBytes() int64 {
-	return s.getUnclaimedBytes() - s.disk.Load().getFloor(classRelease)
+func (a *capacityAccount) getReleasableBytes() int64 {
+	return a.getUnclaimedBytes() - a.disk.Load().getFloor(classRelease)
 }
 
-// updateCheckpointBytes requires s.mutex. The memory of a changed key exceeds its state record and its index entry.
-func (s *Store) updateCheckpointBytes() {
-	byteCount := s.dirty.memoryBytes
-	if c := s.unfinished; c != nil {
+// updateCheckpointBytes requires Store.mutex. The memory of a changed key exceeds its state record and its index entry.
+func (cp *checkpointer) updateCheckpointBytes() {
+	byteCount := cp.dirty.memoryBytes
+	if c := cp.unfinished; c != nil {
 		byteCount += c.memoryBytes + int64(c.states.copiedBytes)
 	}
-	s.checkpointBytes.Store(max(byteCount, 0))
+	cp.store.capacity.checkpointBytes.Store(max(byteCount, 0))
 }
 
 // getSpaceClass requires Store.mutex, as does getSpaceCost.
@@ -104,9 +104,9 @@ func (o *operation) getSpaceCost() int64 {
 }
 
 // sumSpaceCosts returns the cost of a group, and the class with the highest floor in it.
-func (s *Store) sumSpaceCosts(operations []*operation) (totalBytes int64, class spaceClass) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (a *capacityAccount) sumSpaceCosts(operations []*operation) (totalBytes int64, class spaceClass) {
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
 	totalBytes, class = blockBytes, classRelease
 	for _, o := range operations {
 		if o.needsRecord() {
@@ -117,14 +117,15 @@ func (s *Store) sumSpaceCosts(operations []*operation) (totalBytes int64, class 
 }
 
 // refuseExcessBytes fails the prepared operations that would take the free space below the floor of their class.
-func (s *Store) refuseExcessBytes(operations []*operation) {
-	totalBytes, class := s.sumSpaceCosts(operations)
-	hasRoom := func() bool { return s.getUnclaimedBytes()-totalBytes >= s.disk.Load().getFloor(class) }
+func (a *capacityAccount) refuseExcessBytes(operations []*operation) {
+	s := a.store
+	totalBytes, class := a.sumSpaceCosts(operations)
+	hasRoom := func() bool { return a.getUnclaimedBytes()-totalBytes >= a.disk.Load().getFloor(class) }
 	if totalBytes == blockBytes || hasRoom() {
 		return
 	}
-	isExhausted := s.waitForSpace(hasRoom)
-	disk, unclaimedBytes := s.disk.Load(), s.getUnclaimedBytes()-blockBytes
+	isExhausted := a.waitForSpace(hasRoom)
+	disk, unclaimedBytes := a.disk.Load(), a.getUnclaimedBytes()-blockBytes
 	// If nothing can be freed, only a delete can change that, so the group may make a few below their floor.
 	var overdraftBytes int64
 	if isExhausted {
@@ -142,7 +143,7 @@ func (s *Store) refuseExcessBytes(operations []*operation) {
 		case class == classRelease && overdraftBytes > 0:
 			unclaimedBytes, overdraftBytes = unclaimedBytes-cost, overdraftBytes-cost
 		case class != classRelease && isExhausted:
-			o.err = s.newNoSpaceError()
+			o.err = a.newNoSpaceError()
 		default:
 			o.err = fmt.Errorf("%w: available_bytes=%d are reserved until compaction has freed a segment", ErrOverloaded, disk.availableBytes)
 		}
@@ -150,10 +151,11 @@ func (s *Store) refuseExcessBytes(operations []*operation) {
 }
 
 // waitForSpace waits for a checkpoint and then for compaction, until hasRoom. isExhausted says that neither can free more.
-func (s *Store) waitForSpace(hasRoom func() bool) (isExhausted bool) {
+func (a *capacityAccount) waitForSpace(hasRoom func() bool) (isExhausted bool) {
+	s := a.store
 	deadline := s.getUptime() + spaceTimeout
 	waitUntil := func(isFinished func() bool, wakeups ...signal) bool {
-		for !hasRoom() && s.getUptime() < deadline && !s.isClosed.Load() && !s.isCheckpointFailing.Load() {
+		for !hasRoom() && s.getUptime() < deadline && !s.isClosed.Load() && !s.checkpointer.isFailing.Load() {
 			if isFinished() {
 				return true
 			}
@@ -165,12 +167,12 @@ func (s *Store) waitForSpace(hasRoom func() bool) (isExhausted bool) {
 		return false
 	}
 	s.mutex.Lock()
-	required, isDirty := s.dirty.generation, s.checkpointBytes.Load() != 0
+	required, isDirty := s.checkpointer.dirty.generation, a.checkpointBytes.Load() != 0
 	s.mutex.Unlock()
-	if isDirty && !waitUntil(func() bool { return s.getDurableGeneration() >= required }, s.checkpointScheduled, s.checkpointDue) {
+	if isDirty && !waitUntil(func() bool { return s.checkpointer.getDurableGeneration() >= required }, s.checkpointer.scheduled, s.checkpointer.due) {
 		return false
 	}
 	// The round that is running may have begun before the checkpoint.
-	requiredCount := s.fruitlessRoundCount.Load() + 2
-	return waitUntil(func() bool { return s.fruitlessRoundCount.Load() >= requiredCount }, s.maintenanceWakeup)
+	requiredCount := s.compactor.noProgressRoundCount.Load() + 2
+	return waitUntil(func() bool { return s.compactor.noProgressRoundCount.Load() >= requiredCount }, s.compactor.wakeup)
 }

@@ -14,24 +14,25 @@ import (
 
 // salvageMarkers begins a rebuild with the key states in the valid records of the replaced state logs. It
 // takes no fragment from there, because the scan of the segments finds where those are now.
-func (s *Store) salvageMarkers() error {
-	for _, salvaged := range slices.Backward(s.salvagedLogs) {
-		if err := s.salvageStateLog(salvaged); err != nil {
+func (op *opener) salvageMarkers() error {
+	for _, salvaged := range slices.Backward(op.salvagedLogs) {
+		if err := op.salvageStateLog(salvaged); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) salvageStateLog(salvaged salvagedLog) error {
+func (op *opener) salvageStateLog(salvaged salvagedLog) error {
+	s := op.store
 	var replaced stateLog
 	replaced.initialize(salvaged.directory, 0)
 	defer replaced.close()
 	if err := replaced.open(math.MaxInt64); err != nil {
 		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
 	}
-	committed := s.salvageCheckpoint(&replaced, salvaged.progress)
-	lacksSpace := s.salvagedLogs[0].progress != 0 || s.lacksRebuildSpace(&replaced)
+	committed := op.salvageCheckpoint(&replaced, salvaged.progress)
+	lacksSpace := op.salvagedLogs[0].progress != 0 || op.lacksRebuildSpace(&replaced)
 	if lacksSpace {
 		if err := s.RemoveReplacedIndex(); err != nil {
 			return err
@@ -43,7 +44,7 @@ func (s *Store) salvageStateLog(salvaged salvagedLog) error {
 		reader.position, reader.window = max(reader.position, file.start), nil
 		for hasMore := true; hasMore && reader.position < committed.end; {
 			if lacksSpace && findFile(replaced.getFiles(), reader.position) > 0 {
-				if err := s.removeSalvagedFiles(&replaced, reader.position); err != nil {
+				if err := op.removeSalvagedFiles(&replaced, reader.position); err != nil {
 					return err
 				}
 			}
@@ -51,13 +52,13 @@ func (s *Store) salvageStateLog(salvaged salvagedLog) error {
 			case errors.Is(err, ErrUnknownFormat):
 				return err
 			case err != nil:
-				s.salvagedPosition = nil
-				s.noteDamage("%v", err)
+				op.salvagedPosition = nil
+				op.noteDamage("%v", err)
 				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.window) != 0; hasMore {
 					reader.skipBytes(stateAlignment)
 				}
 			case r.kind == stateRecordPut || r.kind == stateRecordRemoval:
-				if err := s.salvageMarker(&r, replaced.boots); err != nil {
+				if err := op.salvageMarker(&r, replaced.boots); err != nil {
 					return err
 				}
 			}
@@ -66,11 +67,11 @@ func (s *Store) salvageStateLog(salvaged salvagedLog) error {
 	if !lacksSpace {
 		return nil
 	}
-	if err := s.checkpointSalvagedMarkers(); err != nil {
+	if err := op.checkpointSalvagedMarkers(); err != nil {
 		return err
 	}
 	replaced.close()
-	defer s.checkFreeSpace()
+	defer s.capacity.checkFreeSpace()
 	if err := s.root.retireSalvagedStates(salvaged.directory); err != nil {
 		return err
 	}
@@ -78,8 +79,9 @@ func (s *Store) salvageStateLog(salvaged salvagedLog) error {
 }
 
 // checkpointSalvagedMarkers precedes the removal of replaced state files.
-func (s *Store) checkpointSalvagedMarkers() error {
-	if err := s.writeCheckpoint(); err != nil || !s.recovery.MayLackMarkers {
+func (op *opener) checkpointSalvagedMarkers() error {
+	s := op.store
+	if err := s.checkpointer.writeCheckpoint(); err != nil || !s.recovery.MayLackMarkers {
 		return err
 	}
 	// A restart would not find the damage in those files again.
@@ -87,34 +89,35 @@ func (s *Store) checkpointSalvagedMarkers() error {
 }
 
 // removeSalvagedFiles deletes the files of replaced that end at or before position, once a restart would continue from there.
-func (s *Store) removeSalvagedFiles(replaced *stateLog, position int64) error {
-	if err := s.checkpointSalvagedMarkers(); err != nil {
+func (op *opener) removeSalvagedFiles(replaced *stateLog, position int64) error {
+	if err := op.checkpointSalvagedMarkers(); err != nil {
 		return err
 	}
 	if err := replaced.writeFile(progressFileName, strconv.FormatInt(position, 10)); err != nil {
 		return err
 	}
-	defer s.checkFreeSpace()
+	defer op.store.capacity.checkFreeSpace()
 	return replaced.removeCompactedFiles(position)
 }
 
 // salvageCheckpoint takes the named records and the log position from the checkpointCopy of replaced, and returns the
 // range of its state records from progress. Without a copy, that range is unlimited.
-func (s *Store) salvageCheckpoint(replaced *stateLog, progress int64) stateLogRange {
+func (op *opener) salvageCheckpoint(replaced *stateLog, progress int64) stateLogRange {
+	s := op.store
 	c, err := replaced.readCheckpointCopy()
 	if err == nil {
 		c.header.states.start = max(c.header.states.start, progress)
 		err = replaced.checkCoverage(*c.header.states)
 	}
 	if err != nil {
-		s.noteDamage("cannot verify that the state log is complete: %v", err)
-		s.salvagedPosition = nil
+		op.noteDamage("cannot verify that the state log is complete: %v", err)
+		op.salvagedPosition = nil
 		return stateLogRange{end: math.MaxInt64}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Named records contain sequences, and so do the keys of a resumed rebuild. The boots are not kept, because the keys get new ones.
-	s.salvagedPosition, s.sequence = &c.header.position, max(s.sequence, c.header.boots[len(c.header.boots)-1].Sequence)
+	op.salvagedPosition, s.sequence = &c.header.position, max(s.sequence, c.header.boots[len(c.header.boots)-1].Sequence)
 	for name, value := range c.named {
 		s.setNamedRecord(name, value)
 	}
@@ -123,7 +126,7 @@ func (s *Store) salvageCheckpoint(replaced *stateLog, progress int64) stateLogRa
 
 // lacksRebuildSpace reports whether the disk cannot hold a new state log, its garbage and its reserve beside replaced. The
 // rebuild then deletes each replaced file once a checkpoint has its markers.
-func (s *Store) lacksRebuildSpace(replaced *stateLog) bool {
+func (op *opener) lacksRebuildSpace(replaced *stateLog) bool {
 	const spaceFactor = 3
 	var replacedBytes int64
 	for _, f := range replaced.getFiles() {
@@ -131,11 +134,12 @@ func (s *Store) lacksRebuildSpace(replaced *stateLog) bool {
 			replacedBytes += info.Size()
 		}
 	}
-	s.checkFreeSpace()
-	return s.spareBytes.Load() < spaceFactor*replacedBytes
+	op.store.capacity.checkFreeSpace()
+	return op.store.capacity.spareBytes.Load() < spaceFactor*replacedBytes
 }
 
-func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
+func (op *opener) salvageMarker(r *stateRecord, boots *bootTable) error {
+	s := op.store
 	e, err := s.pinEntry(r.key)
 	if err != nil {
 		return err
@@ -153,8 +157,8 @@ func (s *Store) salvageMarker(r *stateRecord, boots *bootTable) error {
 		return retired, true
 	})
 	s.mutex.Unlock()
-	if s.dirty.isDue {
-		return s.writeCheckpoint()
+	if s.checkpointer.dirty.isDue {
+		return s.checkpointer.writeCheckpoint()
 	}
 	return nil
 }
@@ -166,9 +170,9 @@ func restoreState(state *protocol.KeyState, source protocol.KeyState) {
 }
 
 // applyToFragments applies a mutation that the salvaged state already includes, to retire the fragments that it has retired.
-// Its other effects could undo a later mutation whose segment is gone. It requires s.mutex.
-func (s *Store) applyToFragments(o *operation) {
-	s.changeState(o.entry, o.partition, 0, func(retired []protocol.Fragment) (_ []protocol.Fragment, isChanged bool) {
+// Its other effects could undo a later mutation whose segment is gone. It requires Store.mutex.
+func (op *opener) applyToFragments(o *operation) {
+	op.store.changeState(o.entry, o.partition, 0, func(retired []protocol.Fragment) (_ []protocol.Fragment, isChanged bool) {
 		salvaged := o.entry.state
 		retired, isChanged = o.entry.state.Apply(&o.mutation, retired)
 		restoreState(&o.entry.state, salvaged)
@@ -176,37 +180,37 @@ func (s *Store) applyToFragments(o *operation) {
 	})
 }
 
-// salvageFragments calls scan with s.salvagesOnlyFragments set.
-func (s *Store) salvageFragments(scan func() error) error {
-	s.salvagesOnlyFragments = true
-	defer func() { s.salvagesOnlyFragments = false }()
+// salvageFragments calls scan with op.salvagesOnlyFragments set.
+func (op *opener) salvageFragments(scan func() error) error {
+	op.salvagesOnlyFragments = true
+	defer func() { op.salvagesOnlyFragments = false }()
 	return scan()
 }
 
-// replayCheckpointedLog replays what remains of the log before s.salvagedPosition.
-func (s *Store) replayCheckpointedLog() error {
-	spans, err := s.findReplaySpans(s.applied)
+// replayCheckpointedLog replays what remains of the log before op.salvagedPosition.
+func (op *opener) replayCheckpointedLog() error {
+	spans, err := op.findReplaySpans(op.store.applied)
 	if err != nil {
 		return err
 	}
-	end := s.salvagedPosition
+	end := op.salvagedPosition
 	spans = slices.DeleteFunc(spans, func(span replaySpan) bool { return span.segment > end.segment })
 	if last := len(spans) - 1; last >= 0 && spans[last].segment == end.segment {
 		spans[last].end = end.offset
 	}
-	return s.replaySpans(spans)
+	return op.replaySpans(spans)
 }
 
 // salvageCompactedSegments lands the records of the segments that compaction has written, and of the fragment log.
-func (s *Store) salvageCompactedSegments() error {
-	for _, id := range slices.Sorted(maps.Keys(s.segments.byID)) {
-		err := s.withGroupReader(id, func(reader *groupReader) error {
+func (op *opener) salvageCompactedSegments() error {
+	for _, id := range slices.Sorted(maps.Keys(op.store.segments.byID)) {
+		err := op.withGroupReader(id, func(reader *groupReader) error {
 			for offset := uint32(0); ; {
 				header, isFound, err := reader.findGroup(offset)
 				if !isFound || header.previous != noPredecessor {
 					return err
 				}
-				if err := s.replayGroup(reader, &header, true); err != nil {
+				if err := op.replayGroup(reader, &header, true); err != nil {
 					return err
 				}
 				offset = header.getEnd()
@@ -242,11 +246,11 @@ type salvagedPiece struct {
 }
 
 // salvageRecord takes a piece or a composition.
-func (s *Store) salvageRecord(o *operation) {
-	b := s.salvaged[o.blobID]
+func (op *opener) salvageRecord(o *operation) {
+	b := op.salvaged[o.blobID]
 	if b == nil {
 		b = new(salvagedBlob)
-		s.salvaged[o.blobID] = b
+		op.salvaged[o.blobID] = b
 	}
 	if b.land.kind == 0 || !o.isCorrupt {
 		b.land, b.location = o.record, o.location
@@ -262,17 +266,17 @@ func (s *Store) salvageRecord(o *operation) {
 }
 
 // assembleBlob gives b its extents, with missingLocation for each gap.
-func (s *Store) assembleBlob(b *salvagedBlob) {
+func (op *opener) assembleBlob(b *salvagedBlob) {
 	if b.blob != nil {
 		return
 	}
 	b.blob = &blob{id: b.land.blobID, isFinished: true, extents: b.land.children}
 	b.hasBytes, b.isComplete = len(b.pieces) != 0, b.hasEnd
 	for index, e := range b.land.children {
-		if child := s.salvaged[e.getBlobID()]; child == nil {
+		if child := op.salvaged[e.getBlobID()]; child == nil {
 			b.blob.extents[index].location = missingLocation
 		} else {
-			s.assembleBlob(child)
+			op.assembleBlob(child)
 			b.hasBytes, b.isComplete = b.hasBytes || child.hasBytes, b.isComplete && child.isComplete
 		}
 	}
@@ -294,10 +298,10 @@ func (s *Store) assembleBlob(b *salvagedBlob) {
 
 // landSalvagedBlobs lands the complete blobs, and then as damaged fragments the others that have any
 // bytes. Repair collects those that had been retired.
-func (s *Store) landSalvagedBlobs() error {
-	blobs := slices.Collect(maps.Values(s.salvaged))
+func (op *opener) landSalvagedBlobs() error {
+	blobs := slices.Collect(maps.Values(op.salvaged))
 	for _, b := range blobs {
-		s.assembleBlob(b)
+		op.assembleBlob(b)
 	}
 	getRank := func(b *salvagedBlob) uint8 { return packFlag(!b.isComplete, 2) | packFlag(!b.hasEnd, 1) }
 	slices.SortFunc(blobs, func(x, y *salvagedBlob) int { return cmp.Compare(getRank(x), getRank(y)) })
@@ -305,20 +309,21 @@ func (s *Store) landSalvagedBlobs() error {
 		if !b.isComplete && !b.hasBytes {
 			continue
 		}
-		if err := s.landSalvagedBlob(b); err != nil {
+		if err := op.landSalvagedBlob(b); err != nil {
 			return err
 		}
-		if s.dirty.isDue {
-			if err := s.writeCheckpoint(); err != nil {
+		if op.store.checkpointer.dirty.isDue {
+			if err := op.store.checkpointer.writeCheckpoint(); err != nil {
 				return err
 			}
 		}
 	}
-	s.salvaged = nil
+	op.salvaged = nil
 	return nil
 }
 
-func (s *Store) landSalvagedBlob(b *salvagedBlob) (err error) {
+func (op *opener) landSalvagedBlob(b *salvagedBlob) (err error) {
+	s := op.store
 	o := operation{record: b.land}
 	if o.entry, err = s.pinEntry(o.key); err != nil {
 		return err
@@ -327,17 +332,18 @@ func (s *Store) landSalvagedBlob(b *salvagedBlob) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if findSameFragment(o.entry.state.Fragments, &o.mutation.Fragment) < 0 {
-		s.referenceSalvagedBlob(b)
+		op.referenceSalvagedBlob(b)
 		o.mutation.Fragment.IsDamaged = !b.isComplete
 		s.landFragment(&o, b.blob.id.getLocation(), b.blob.getSize(), 0)
 	}
 	return nil
 }
 
-// referenceSalvagedBlob makes the records of b live with its first reference. It requires s.mutex.
-func (s *Store) referenceSalvagedBlob(b *salvagedBlob) {
+// referenceSalvagedBlob makes the records of b live with its first reference. It requires Store.mutex.
+func (op *opener) referenceSalvagedBlob(b *salvagedBlob) {
+	s := op.store
 	b.blob.referenceCount++
-	if s.markBlobDirty(b.blob); b.blob.referenceCount > 1 {
+	if s.checkpointer.markBlobDirty(b.blob); b.blob.referenceCount > 1 {
 		return
 	}
 	if b.land.kind == recordComposition {
@@ -345,9 +351,9 @@ func (s *Store) referenceSalvagedBlob(b *salvagedBlob) {
 	}
 	for _, e := range b.blob.extents {
 		if isBlobLocation(e.location) {
-			s.referenceSalvagedBlob(s.salvaged[e.getBlobID()])
+			op.referenceSalvagedBlob(op.salvaged[e.getBlobID()])
 		} else if e.location != missingLocation {
-			s.addLiveRecord(e.location)
+			s.space.addLiveRecord(e.location)
 		}
 	}
 }

@@ -20,7 +20,7 @@ type ScrubOptions struct {
 // Scrub verifies the fragments of every key from options.Start on. It marks a fragment as damaged
 // after any read error, and continues.
 func (s *Store) Scrub(ctx context.Context, options ScrubOptions) error {
-	s.listingDue.notify() // A deleted segment stays readable while it is open.
+	s.watchdog.listingDue.notify() // A deleted segment stays readable while it is open.
 	scrubber := scrubber{store: s, ctx: ctx, options: options}
 	return s.visitFragments(options.Start, scrubber.scrubFragment)
 }
@@ -89,7 +89,7 @@ func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceE
 		return readErr
 	case readErr != nil:
 		_ = s.handleReadError(item.Key, fragment, readErr)
-		return errors.Join(pace(nil), s.getFailure())
+		return errors.Join(pace(nil), s.watchdog.getFailure())
 	case isBlobLocation(fragment.Location) && s.GetFormat() >= format.Version2:
 		if err := s.restoreCompositionRecord(item, fragment); err != nil {
 			s.logFailure("cannot log a composition", err)

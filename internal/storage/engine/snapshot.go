@@ -43,15 +43,15 @@ type tableHeader struct {
 // runSnapshotWriter bounds the part of the state log that a restart replays.
 func (s *Store) runSnapshotWriter() {
 	x := s.states
-	for s.waitForNextCheckpoint() {
+	for s.checkpointer.waitForNextCheckpoint() {
 		tailBytes := x.getTailBytes()
 		if tailBytes < s.options.snapshotLogBytes {
 			continue
 		}
-		if _, tableBytes := x.measureTables(); tailBytes < tableBytes/2 || tableBytes > s.spareBytes.Load() {
+		if _, tableBytes := x.measureTables(); tailBytes < tableBytes/2 || tableBytes > s.capacity.spareBytes.Load() {
 			continue
 		}
-		if err := s.writeSnapshot(x.getCommitted().end); err != nil && s.getFailure() == nil {
+		if err := s.writeSnapshot(x.getCommitted().end); err != nil && s.watchdog.getFailure() == nil {
 			if _ = s.fs.Remove(x.log.getPath(temporarySnapshotFileName)); !s.isClosed.Load() {
 				s.logFailure("cannot write a snapshot of the tables", err)
 			}
@@ -66,11 +66,11 @@ func (x *stateIndex) getTailBytes() int64 {
 }
 
 // waitForNextCheckpoint returns false when the store is closing.
-func (s *Store) waitForNextCheckpoint() bool {
+func (cp *checkpointer) waitForNextCheckpoint() bool {
 	select {
-	case <-s.checkpointFinished:
+	case <-cp.finished:
 		return true
-	case <-s.closing:
+	case <-cp.store.closing:
 		return false
 	}
 }
@@ -87,11 +87,11 @@ func (s *Store) writeSnapshot(position int64) error {
 	}
 	// The copy may have fragment moves that only the next checkpoint commits.
 	s.mutex.Lock()
-	required := s.dirty.generation
-	s.scheduleCheckpoint()
+	required := s.checkpointer.dirty.generation
+	s.checkpointer.scheduleCheckpoint()
 	s.mutex.Unlock()
-	for s.getDurableGeneration() < required {
-		if !s.waitForNextCheckpoint() {
+	for s.checkpointer.getDurableGeneration() < required {
+		if !s.checkpointer.waitForNextCheckpoint() {
 			return ErrClosed
 		}
 	}
@@ -146,7 +146,7 @@ func (s *Store) writeSlowly(file vfs.File, data []byte, offset, position int64) 
 			continue
 		}
 		pause := min(pauseFactor*(s.getUptime()-start), maxPause)
-		if s.pacer.isCongested.Load() {
+		if s.committer.pacer.isCongested.Load() {
 			pause = congestedPause
 		}
 		select {

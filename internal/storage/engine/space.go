@@ -10,6 +10,7 @@ import (
 
 // spaceAccount totals the segments. It is guarded by Store.mutex.
 type spaceAccount struct {
+	store *Store
 	// fileBytes and liveBytes are sums over the segment table.
 	fileBytes, liveBytes int64
 	// empty holds the sealed segments without live records, which wait for a checkpoint, for the
@@ -44,8 +45,9 @@ type freeFile struct {
 	freed     time.Duration
 }
 
-// registerSegment requires s.mutex.
-func (s *Store) registerSegment(g *segment) {
+// registerSegment requires Store.mutex.
+func (a *spaceAccount) registerSegment(g *segment) {
+	s := a.store
 	s.segments.add(g)
 	s.space.fileBytes += g.fileBytes
 	s.space.liveBytes += g.liveBytes
@@ -54,8 +56,9 @@ func (s *Store) registerSegment(g *segment) {
 	}
 }
 
-// tryUnregisterSegment removes the empty segment g, unless it is pinned. It requires s.mutex.
-func (s *Store) tryUnregisterSegment(g *segment) bool {
+// tryUnregisterSegment removes the empty segment g, unless it is pinned. It requires Store.mutex.
+func (a *spaceAccount) tryUnregisterSegment(g *segment) bool {
+	s := a.store
 	if !s.segments.tryRemove(g) {
 		return false
 	}
@@ -65,28 +68,29 @@ func (s *Store) tryUnregisterSegment(g *segment) bool {
 	return true
 }
 
-// addLiveRecord requires s.mutex.
-func (s *Store) addLiveRecord(location protocol.Location) {
-	s.adjustLiveBytes(s.segments.byID[location.Segment], int64(location.Length))
+// addLiveRecord requires Store.mutex.
+func (a *spaceAccount) addLiveRecord(location protocol.Location) {
+	a.adjustLiveBytes(a.store.segments.byID[location.Segment], int64(location.Length))
 }
 
-// removeLiveRecord requires s.mutex.
-func (s *Store) removeLiveRecord(location protocol.Location) {
-	if g := s.segments.byID[location.Segment]; g != nil {
-		s.adjustLiveBytes(g, -int64(location.Length))
+// removeLiveRecord requires Store.mutex.
+func (a *spaceAccount) removeLiveRecord(location protocol.Location) {
+	if g := a.store.segments.byID[location.Segment]; g != nil {
+		a.adjustLiveBytes(g, -int64(location.Length))
 	}
 }
 
-// keepReadable keeps the segment of a retired record until expiry. It requires s.mutex.
-func (s *Store) keepReadable(location protocol.Location, expiry time.Duration) {
-	if g := s.segments.byID[location.Segment]; g != nil {
+// keepReadable keeps the segment of a retired record until expiry. It requires Store.mutex.
+func (a *spaceAccount) keepReadable(location protocol.Location, expiry time.Duration) {
+	if g := a.store.segments.byID[location.Segment]; g != nil {
 		g.readableUntil = max(g.readableUntil, expiry)
-		g.retired.add(int64(location.Length), expiry, s.options.GracePeriod)
+		g.retired.add(int64(location.Length), expiry, a.store.options.GracePeriod)
 	}
 }
 
-// adjustLiveBytes requires s.mutex.
-func (s *Store) adjustLiveBytes(g *segment, delta int64) {
+// adjustLiveBytes requires Store.mutex.
+func (a *spaceAccount) adjustLiveBytes(g *segment, delta int64) {
+	s := a.store
 	if g.liveBytes == 0 {
 		delete(s.space.empty, g)
 	}
@@ -95,27 +99,29 @@ func (s *Store) adjustLiveBytes(g *segment, delta int64) {
 	if g.liveBytes == 0 && !g.isActive {
 		s.space.empty[g] = struct{}{}
 	}
-	if g.generation != s.dirty.generation {
-		g.generation = s.dirty.generation
-		s.dirty.segments = append(s.dirty.segments, g)
-		s.scheduleCheckpoint()
+	if g.generation != s.checkpointer.dirty.generation {
+		g.generation = s.checkpointer.dirty.generation
+		s.checkpointer.dirty.segments = append(s.checkpointer.dirty.segments, g)
+		s.checkpointer.scheduleCheckpoint()
 	}
 }
 
 // freeEmptySegments moves to the free list the segments that neither a reader nor a restart can need.
-func (s *Store) freeEmptySegments(now time.Duration) {
+func (a *spaceAccount) freeEmptySegments(now time.Duration) {
+	s := a.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	durable := s.getDurableGeneration()
+	durable := s.checkpointer.getDurableGeneration()
 	for g := range s.space.empty {
-		if g.generation <= durable && g.readableUntil <= now && s.tryUnregisterSegment(g) {
+		if g.generation <= durable && g.readableUntil <= now && a.tryUnregisterSegment(g) {
 			s.space.free = append(s.space.free, freeFile{g.id, g.fileBytes, now})
 		}
 	}
 }
 
 // takeFreeFile returns the newest free file, so that a surplus grows old and is deleted.
-func (s *Store) takeFreeFile() (file freeFile, isFound bool) {
+func (a *spaceAccount) takeFreeFile() (file freeFile, isFound bool) {
+	s := a.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	last := len(s.space.free) - 1
@@ -127,15 +133,16 @@ func (s *Store) takeFreeFile() (file freeFile, isFound bool) {
 }
 
 // deleteFreeFiles deletes the files that were freed no later than freedBy.
-func (s *Store) deleteFreeFiles(freedBy time.Duration) {
-	for s.deleteOldestFreeFile(freedBy) {
+func (a *spaceAccount) deleteFreeFiles(freedBy time.Duration) {
+	for a.deleteOldestFreeFile(freedBy) {
 	}
 }
 
-// deleteOldestFreeFile holds s.diskMutex, so that checkFreeSpace counts the file either as free or as available space.
-func (s *Store) deleteOldestFreeFile(freedBy time.Duration) (isDeleted bool) {
-	s.diskMutex.Lock()
-	defer s.diskMutex.Unlock()
+// deleteOldestFreeFile holds Store.mutex, so that checkFreeSpace counts the file either as free or as available space.
+func (a *spaceAccount) deleteOldestFreeFile(freedBy time.Duration) (isDeleted bool) {
+	s := a.store
+	s.capacity.mutex.Lock()
+	defer s.capacity.mutex.Unlock()
 	s.mutex.Lock()
 	if len(s.space.free) == 0 || s.space.free[0].freed > freedBy {
 		s.mutex.Unlock()
@@ -144,12 +151,13 @@ func (s *Store) deleteOldestFreeFile(freedBy time.Duration) (isDeleted bool) {
 	id := s.space.free[0].id
 	s.space.free = s.space.free[1:]
 	s.mutex.Unlock()
-	s.deleteSegmentFile(id)
+	a.deleteSegmentFile(id)
 	return true
 }
 
 // deleteSegmentFile leaves a file that it cannot delete to the next Open.
-func (s *Store) deleteSegmentFile(id uint64) {
+func (a *spaceAccount) deleteSegmentFile(id uint64) {
+	s := a.store
 	if err := s.fs.Remove(s.segments.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logFailure("cannot delete a free segment", err)
 	}

@@ -15,7 +15,7 @@ const (
 	// previous one. That outruns the writes even if every record that it reads is live.
 	minCompactionBytes = 8 << 20
 	compactionFactor   = 2 * (stateGarbageDivisor + 1)
-	// Its copies are in memory until it commits, so they end at 1/copyMemoryDivisor of Store.checkpointMemoryBytes.
+	// Its copies are in memory until it commits, so they end at 1/copyMemoryDivisor of checkpointer.dueMemoryBytes.
 	// The next checkpoint is then due that much earlier, so that compaction still outruns the writes.
 	copyMemoryDivisor = 4
 )
@@ -85,16 +85,16 @@ func (r stateLogRange) getExcessBytes() int64 {
 }
 
 // getStateAllowance returns the further garbage that the state log may hold while the store is busy, and
-// more while checkpoints are due by size. It requires s.mutex.
-func (s *Store) getStateAllowance() (byteCount int64) {
-	liveBytes, disk := s.states.committed.liveBytes, s.disk.Load()
+// more while checkpoints are due by size. It requires Store.mutex.
+func (cp *checkpointer) getStateAllowance() (byteCount int64) {
+	liveBytes, disk := cp.store.states.committed.liveBytes, cp.store.capacity.disk.Load()
 	if disk.isLow {
 		return 0
 	}
-	if s.dirty.isDue || s.dirty.logBytes >= busyBytes {
+	if cp.dirty.isDue || cp.dirty.logBytes >= busyBytes {
 		byteCount = liveBytes/stateGarbageDivisor - liveBytes/idleStateGarbageDivisor
 	}
-	if s.dirty.isDue {
+	if cp.dirty.isDue {
 		byteCount += min(liveBytes, disk.availableBytes/freeSpaceDivisor/2)
 	}
 	return byteCount

@@ -40,11 +40,11 @@ func requireStoredKeys(t *testing.T, s *Store) {
 
 // writeKeysAndSnapshot gives each key one state record, in the first file.
 func writeKeysAndSnapshot(t *testing.T, s *Store) {
-	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() != 0 })
+	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() != 0 })
 	writeStoredKeys(t, s)
 	requestCheckpoint(t, s)
 	waitUntil(t, "a snapshot", func() bool {
-		s.checkpointDue.notify()
+		s.checkpointer.due.notify()
 		return s.states.snapshotBytes.Load() != 0
 	})
 }
@@ -55,12 +55,12 @@ func compactAllSegments(t *testing.T, options Options, beforeCompaction func()) 
 	s := openStoppedStore(t, options)
 	beforeCompaction()
 	for _, g := range s.segments.cloneIndex() {
-		require.NoError(t, s.compactSegment(g))
+		require.NoError(t, s.compactor.compactSegment(g))
 	}
 	require.Equal(t, s.GetStats().LiveBytes, s.GetStats().CompactedBytes)
-	require.NoError(t, s.writeCheckpoint())
-	s.freeEmptySegments(0)
-	s.deleteFreeFiles(0)
+	require.NoError(t, s.checkpointer.writeCheckpoint())
+	s.space.freeEmptySegments(0)
+	s.space.deleteFreeFiles(0)
 	require.NoError(t, syncDirectory(s.fs, s.segments.directory))
 	require.NoError(t, s.Close())
 }
@@ -302,15 +302,15 @@ func TestCheckpointBoundsTheMemoryOfItsCopies(t *testing.T) {
 			s.applyMutation(e, testPartition, commit, 0)
 			e.unpin()
 		}
-		require.NoError(t, s.writeCheckpoint())
+		require.NoError(t, s.checkpointer.writeCheckpoint())
 	}
 	// The oldest records stay live, and the later ones become garbage.
 	commitKeys("cold")
-	for s.stateBatch.copiedBytes == 0 {
+	for s.checkpointer.stateBatch.copiedBytes == 0 {
 		commitKeys("hot")
 	}
-	require.Less(t, s.stateBatch.copiedBytes, minCompactionBytes+2*valueBytes)
-	require.Less(t, s.dirty.dueMemoryBytes, s.checkpointMemoryBytes/2, "compaction must outrun the writes")
+	require.Less(t, s.checkpointer.stateBatch.copiedBytes, minCompactionBytes+2*valueBytes)
+	require.Less(t, s.checkpointer.dirty.dueMemoryBytes, s.checkpointer.dueMemoryBytes/2, "compaction must outrun the writes")
 }
 
 func TestIdleStateLogSettlesAtAFifthOfGarbage(t *testing.T) {
@@ -326,7 +326,7 @@ func TestIdleStateLogSettlesAtAFifthOfGarbage(t *testing.T) {
 	waitUntil(t, "the last checkpoint", func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return !s.dirty.isScheduled && s.unfinished == nil
+		return !s.checkpointer.dirty.isScheduled && s.checkpointer.unfinished == nil
 	})
 	committed := s.states.getCommitted()
 	require.LessOrEqual(t, committed.end-committed.start, committed.liveBytes*6/5+2*stateSlackBytes)

@@ -45,7 +45,7 @@ type counters struct {
 
 // GetStats does no I/O.
 func (s *Store) GetStats() Stats {
-	c, disk := &s.counters, s.disk.Load()
+	c, disk := &s.counters, s.capacity.disk.Load()
 	cacheBytes, missCount := s.cache.getTotals()
 	stats := Stats{
 		MaxKeyCount:          s.options.MaxKeyCount,
@@ -53,7 +53,7 @@ func (s *Store) GetStats() Stats {
 		AvailableBytes:       disk.availableBytes,
 		IsNearFull:           disk.isNearFull,
 		IsFull:               disk.isFull,
-		AreWritesFailing:     s.isCommitFailing.Load() || s.isCheckpointFailing.Load(),
+		AreWritesFailing:     s.committer.isFailing.Load() || s.checkpointer.isFailing.Load(),
 		DamagedFragmentCount: c.damagedFragmentCount.Load(),
 		DiskBytes:            c.indexBytes.Load(),
 		CommitCount:          c.commitCount.Load(),
@@ -61,7 +61,7 @@ func (s *Store) GetStats() Stats {
 		CommitBytes:          c.commitBytes.Load(),
 		CommitDuration:       time.Duration(c.commitNanos.Load()),
 		FailedCommitCount:    c.failedCommitCount.Load(),
-		CheckpointCount:      int64(s.getDurableGeneration()),
+		CheckpointCount:      int64(s.checkpointer.getDurableGeneration()),
 		CompactedBytes:       c.compactedBytes.Load(),
 		CacheBytes:           cacheBytes,
 		CacheMissCount:       c.cacheMissCount.Load() + missCount,

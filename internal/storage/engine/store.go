@@ -15,66 +15,59 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// Store is an open data directory.
+// Store is an open data directory. It owns the in-memory state of the keys, and one component for each job that
+// changes the files.
 //
-// Lock order: maintenanceMutex, FragmentReader.mutex, applyMutex, diskMutex, stateIndex.publishMutex, mutex, a cache shard, and then the mutex of one table. Only applyMutex is
-// held during completions, and only maintenanceMutex and diskMutex during I/O. Reading a cached key or a single-record fragment
-// takes neither applyMutex nor mutex.
+// The lock order is compactor.mutex, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
+// stateIndex.publishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
+// completions, and only the mutexes of the compactor and of the capacityAccount are held during I/O. Reading a cached key
+// or a single-record fragment takes neither applyMutex nor Store.mutex.
 type Store struct {
+	// The fields of this block are immutable after Open.
 	options  Options
 	fs       vfs.FS
 	root     directory
 	lock     io.Closer
 	opened   time.Time
 	recovery Recovery
-	format   atomic.Uint32
-	// earlierBoots has the last checkpointed sequence of each. It is immutable after Open.
+	// earlierBoots has the last checkpointed sequence of each earlier boot.
 	earlierBoots []Position
-	// isReplaying and isRebuilding are true only during Open.
-	isReplaying, isRebuilding bool
-	// salvagedPosition is not nil if a rebuild has recovered every key state and named record as of that position.
-	salvagedPosition *appliedPosition
-	// salvagedLogs is the result of directory.listSalvagedLogs at Open, and rebuildProgress the progress of the last.
-	salvagedLogs    []salvagedLog
-	rebuildProgress int64
-	// salvagesOnlyFragments says that a rebuild is reading records of which it lacks nothing but the fragments.
-	salvagesOnlyFragments bool
-	salvaged              map[blobID]*salvagedBlob
-	targetReader          groupReader
-	// puncher is nil unless the disk has lacked the space for a checkpoint at Open.
-	puncher *holePuncher
-	// checkpointMemoryBytes of dirty state start a checkpoint early, on average.
-	checkpointMemoryBytes int64
+	// opener is nil once Open has recovered the store.
+	opener *opener
 
 	cache    *keyCache
 	index    *index
 	states   *stateIndex
+	monitor  *callMonitor
 	segments segmentTable
 	retired  retiredTable
 	uploads  uploadTable
 	queue    operationQueue
-	monitor  *callMonitor
 
-	// Owned by the committer, except for commitPacer.observeRead and isCongested.
-	log, fragmentLog logWriter
-	pacer            commitPacer
-	lazyTimer        *time.Timer
-	flushers         []Flusher
-	// completedState is the copy that the current completion receives.
-	completedState protocol.KeyState
+	committer    committer
+	checkpointer checkpointer
+	compactor    compactor
+	capacity     capacityAccount
+	watchdog     watchdog
 
-	// maintenanceMutex is held for a round of maintenance, and guards compacted. The checkpointer owns stateBatch.
-	maintenanceMutex sync.Mutex
-	compacted        logWriter
-	stateBatch       stateBatch
+	// mutex serializes all changes of the in-memory state, and guards appliedState and space.
+	mutex sync.Mutex
+	appliedState
+	space spaceAccount
 
-	activity activityMeter
+	format             atomic.Uint32
+	lastSegmentCounter atomic.Uint32
+	lastBlobID         atomic.Uint64
+	counters           counters
 
-	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
-	applyMutex sync.Mutex
+	isClosed   atomic.Bool
+	closing    chan struct{}
+	background sync.WaitGroup
+	failureLog rate.Sometimes
+}
 
-	// mutex serializes all changes of the in-memory state, and guards the fields of this block.
-	mutex      sync.Mutex
+// appliedState is the result of the applied changes, apart from the key states. A checkpoint stores it in the index.
+type appliedState struct {
 	sequence   Sequence
 	applied    appliedPosition
 	partitions map[protocol.PartitionID]*partitionState
@@ -84,101 +77,63 @@ type Store struct {
 	named     map[string][]byte
 	blobs     map[blobID]*blob
 	releases  map[blobID]release
-	space     spaceAccount
-	dirty     dirtySet
-	// unfinished is the checkpoint that has begun and is not yet durable. Only the checkpointer sets it.
-	unfinished    *checkpoint
+	// retiredBuffer is scratch space for changeState.
 	retiredBuffer []protocol.Fragment
-
-	// diskMutex orders the updates of disk.
-	diskMutex sync.Mutex
-	disk      atomic.Pointer[diskSpace]
-	// spareBytes is the free space beyond the reserve, less what has been written since the update of disk.
-	spareBytes atomic.Int64
-	// checkpointBytes bounds what the unfinished and the next checkpoint write, and victimBytes what the running compaction does.
-	checkpointBytes, victimBytes atomic.Int64
-	// fruitlessRoundCount counts the rounds of maintenance after which no space was about to be freed.
-	fruitlessRoundCount atomic.Int64
-
-	durableGeneration                                  atomic.Uint64
-	lastSegmentCounter                                 atomic.Uint32
-	lastBlobID                                         atomic.Uint64
-	isClosed                                           atomic.Bool
-	isBacklogged, isCommitFailing, isCheckpointFailing atomic.Bool
-	failure                                            atomic.Pointer[error]
-	counters                                           counters
-
-	checkpointScheduled, checkpointDue signal
-	checkpointFinished                 signal
-	maintenanceWakeup, listingDue      signal
-	closing, committerStopped          chan struct{}
-	background                         sync.WaitGroup
-	damageOnce                         sync.Once
-	failures                           chan error
-	failureLog                         rate.Sometimes
 }
 
 func newStore(options Options, root directory) *Store {
 	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		checkpointMemoryBytes: entryBytes * 5 / 8,
-
 		cache: newKeyCache(entryBytes), states: newStateIndex(&options, root),
-		compacted: logWriter{previous: noPredecessor}, fragmentLog: logWriter{previous: noPredecessor},
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
-		pacer:   commitPacer{minInterval: options.SharedCommitInterval, maxInterval: options.MaxCommitInterval},
 		queue:   operationQueue{wakeup: newSignal(), queuedBatch: queuedBatch{number: 1}},
-
-		applied:    appliedPosition{isSealed: true},
-		partitions: make(map[protocol.PartitionID]*partitionState),
-		named:      make(map[string][]byte),
-		blobs:      make(map[blobID]*blob),
-		releases:   make(map[blobID]release),
-		space:      spaceAccount{empty: make(map[*segment]struct{}), missing: make(map[*segment]bool)},
-		salvaged:   make(map[blobID]*salvagedBlob),
-
-		checkpointScheduled: newSignal(), checkpointDue: newSignal(), maintenanceWakeup: newSignal(), listingDue: newSignal(),
-		checkpointFinished: newSignal(), closing: make(chan struct{}), committerStopped: make(chan struct{}),
-		failures: make(chan error, 1), failureLog: rate.Sometimes{Interval: 5 * time.Second},
+		appliedState: appliedState{
+			applied:    appliedPosition{isSealed: true},
+			partitions: make(map[protocol.PartitionID]*partitionState),
+			named:      make(map[string][]byte),
+			blobs:      make(map[blobID]*blob),
+			releases:   make(map[blobID]release),
+		},
+		closing: make(chan struct{}), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
+	s.opener = &opener{store: s, salvaged: make(map[blobID]*salvagedBlob)}
+	s.space = spaceAccount{store: s, empty: make(map[*segment]struct{}), missing: make(map[*segment]bool)}
+	s.watchdog = watchdog{store: s, failures: make(chan error, 1), listingDue: newSignal()}
+	s.compactor = compactor{store: s, output: logWriter{previous: noPredecessor}, wakeup: newSignal()}
+	s.committer.initialize(s)
+	s.checkpointer.initialize(s, entryBytes*5/8)
+	s.capacity.initialize(s)
 	s.index = &index{
 		fs: options.FS, directory: root.getPath(indexDirectoryName),
 		cacheBytes: indexCacheBytes / heapFactor, logger: options.Logger,
-		onDamage: s.handleIndexDamage, checkDirectory: s.checkDirectory,
+		onDamage: s.watchdog.handleIndexDamage, checkDirectory: s.watchdog.checkDirectory,
 	}
-	s.dirty, s.monitor = s.newDirtySet(1), s.states.log.monitor
-	s.disk.Store(new(diskSpace))
-	s.spareBytes.Store(unlimitedBytes)
+	s.monitor = s.states.log.monitor
 	s.lastBlobID.Store(rand.Uint64())
 	return s
 }
 
 func (s *Store) start() {
 	s.startWriters()
-	s.background.Go(s.runMaintenance)
+	s.background.Go(s.compactor.run)
 }
 
 // startWriters starts the goroutines that make changes durable.
 func (s *Store) startWriters() {
 	s.measureIndex()
-	s.checkFreeSpace()
-	s.lazyTimer = time.NewTimer(lazyCommitDelay)
-	s.lazyTimer.Stop()
-	s.background.Go(func() {
-		s.runCommitter()
-		close(s.committerStopped)
-	})
-	s.background.Go(s.runCheckpointer)
+	s.capacity.checkFreeSpace()
+	s.background.Go(s.committer.run)
+	s.background.Go(s.checkpointer.run)
 	s.background.Go(s.runSnapshotWriter)
-	s.background.Go(s.watchFiles)
+	s.background.Go(s.watchdog.run)
 	if s.options.OnFailure != nil {
-		go s.forwardFailure()
+		go s.watchdog.forwardFailure()
 	}
 }
 
@@ -191,7 +146,7 @@ func (s *Store) Close() error {
 	close(s.closing)
 	s.queue.close()
 	s.background.Wait()
-	err := s.writeCheckpoint()
+	err := s.checkpointer.writeCheckpoint()
 	s.closeFiles()
 	return errors.Join(err, s.lock.Close())
 }

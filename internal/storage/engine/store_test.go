@@ -219,14 +219,14 @@ func TestRetiredFragmentStaysReadableForGracePeriod(t *testing.T) {
 		writeVersion(t, s, "key", number+1, 5000)
 	}
 	requestCheckpoint(t, s)
-	s.maintain(s.getUptime())
+	s.compactor.maintain(s.getUptime())
 	require.Len(t, getState(t, s, "key").Fragments, 1)
 	for number := range uint64(100) {
 		requireVersion(t, s, "key", number+1, 5000)
 	}
 	first := findFragments(t, s, "key", 1)[0]
 	s.retired.expire(2 * time.Hour)
-	s.freeEmptySegments(2 * time.Hour)
+	s.space.freeEmptySegments(2 * time.Hour)
 	require.Empty(t, findFragments(t, s, "key", 1))
 	_, err := s.ReadFragment(nil, "key", &first)
 	require.ErrorIs(t, err, ErrNotFound)

@@ -54,7 +54,7 @@ func (s *Store) submit(key string, partition protocol.PartitionID, mutation *pro
 	isAnswered, needsRecord := false, true
 	switch {
 	case e == nil:
-	case mutation.Kind == protocol.MutationConfirm && !s.isBacklogged.Load() && s.getReleasableBytes() > 0:
+	case mutation.Kind == protocol.MutationConfirm && !s.checkpointer.isBacklogged.Load() && s.capacity.getReleasableBytes() > 0:
 		isAnswered, needsRecord = true, !s.applyConfirm(e, partition, mutation)
 		if completion != nil {
 			e.copyState(state)
@@ -112,7 +112,7 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	}
 	if len(o.encoded) > maxRecordBytes {
 		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), maxRecordBytes)
-	} else if err = s.getFailure(); err == nil {
+	} else if err = s.watchdog.getFailure(); err == nil {
 		err = s.queue.push(o, byteLimit)
 	}
 	if err != nil {
@@ -129,7 +129,7 @@ func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *
 	s.mutex.Lock()
 	s.applyMutation(e, partition, confirm, now)
 	s.mutex.Unlock()
-	return s.getFailure() == nil && s.queue.tryPushApplied(&record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}, e, appliedBatch)
+	return s.watchdog.getFailure() == nil && s.queue.tryPushApplied(&record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}, e, appliedBatch)
 }
 
 func (e *entry) copyState(destination *protocol.KeyState) {
@@ -158,8 +158,8 @@ func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol
 }
 
 func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation *protocol.Mutation, upload *protocol.Upload, completion Completion) error {
-	if s.disk.Load().isFull && !upload.ReplacesCopy && !object.IsCatalogKey(key) {
-		return s.newNoSpaceError()
+	if s.capacity.disk.Load().isFull && !upload.ReplacesCopy && !object.IsCatalogKey(key) {
+		return s.capacity.newNoSpaceError()
 	}
 	o := newOperation(len(key) + len(upload.Data))
 	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
@@ -176,7 +176,7 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
 		return s.submitPiece(o)
 	}
-	return s.enqueue(o, s.getLandQueueLimit(o.key))
+	return s.enqueue(o, s.capacity.getLandQueueLimit(o.key))
 }
 
 func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {

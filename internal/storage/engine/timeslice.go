@@ -36,7 +36,7 @@ func (t *timeSlice) advance(stepCount int) {
 func (t *timeSlice) pauseIfExpired() {
 	s := t.store
 	start := s.getUptime()
-	if disk := s.disk.Load(); start < t.end || s.isBacklogged.Load() || s.isClosed.Load() || disk == nil || disk.isLow {
+	if disk := s.capacity.disk.Load(); start < t.end || s.checkpointer.isBacklogged.Load() || s.isClosed.Load() || disk == nil || disk.isLow {
 		return
 	}
 	time.Sleep(pauseDuration)

@@ -44,7 +44,7 @@ func TestStateRecordAboveTheLargestSizeClassIsRead(t *testing.T) {
 	e, err := s.pinEntry("key")
 	require.NoError(t, err)
 	s.mutex.Lock()
-	s.captureEntry(e)
+	s.checkpointer.captureEntry(e)
 	e.shard.mutex.Lock()
 	for number := uint64(2); number <= fragmentCount; number++ {
 		fragment := e.state.Fragments[0]
@@ -52,7 +52,7 @@ func TestStateRecordAboveTheLargestSizeClassIsRead(t *testing.T) {
 		e.state.Fragments = append(e.state.Fragments, fragment)
 	}
 	e.shard.mutex.Unlock()
-	s.markEntryDirty(e, 0)
+	s.checkpointer.markEntryDirty(e, 0)
 	s.mutex.Unlock()
 	e.unpin()
 	require.NoError(t, s.Close())

@@ -52,7 +52,7 @@ func (s *Store) submitPiece(o *operation) error {
 		return err
 	}
 	o.blobID = upload.blobID
-	return s.enqueue(o, s.getLandQueueLimit(o.key))
+	return s.enqueue(o, s.capacity.getLandQueueLimit(o.key))
 }
 
 // finish removes the upload of the last piece r, unless a newer attempt has replaced it.
@@ -68,7 +68,7 @@ func (t *uploadTable) finish(r *record) {
 // getUploadTime returns the time with which the expiry of an unfinished upload is compared. A full store would refuse the
 // next piece, so it keeps the earlier ones only for the grace period.
 func (s *Store) getUploadTime(now time.Duration) time.Duration {
-	if s.disk.Load().isFull {
+	if s.capacity.disk.Load().isFull {
 		return now + max(s.options.UploadTimeout-s.options.GracePeriod, 0)
 	}
 	return now

@@ -28,7 +28,7 @@ func getObjectUsage(marker *protocol.Marker) (objectCount, byteCount int64) {
 	return 1, marker.Size
 }
 
-// replaceUsage records that the marker of key has changed. It requires s.mutex, as do the next two functions.
+// replaceUsage records that the marker of key has changed. It requires Store.mutex, as do the next two functions.
 func (s *Store) replaceUsage(partition protocol.PartitionID, key string, before, after *protocol.Marker) {
 	countBefore, bytesBefore := getObjectUsage(before)
 	countAfter, bytesAfter := getObjectUsage(after)
@@ -38,8 +38,8 @@ func (s *Store) replaceUsage(partition protocol.PartitionID, key string, before,
 	counter := s.getPartition(partition).getUsageCounter(key[:strings.IndexByte(key, '/')+1])
 	counter.objectCount += countAfter - countBefore
 	counter.byteCount += bytesAfter - bytesBefore
-	if counter.generation != s.dirty.generation {
-		counter.generation, s.dirty.usage = s.dirty.generation, append(s.dirty.usage, counter)
+	if counter.generation != s.checkpointer.dirty.generation {
+		counter.generation, s.checkpointer.dirty.usage = s.checkpointer.dirty.generation, append(s.checkpointer.dirty.usage, counter)
 	}
 }
 
@@ -74,14 +74,14 @@ func (b *indexBatch) putUsage(counters []*usageCounter) {
 	}
 }
 
-func (s *Store) loadUsage() error {
+func (op *opener) loadUsage() error {
 	const partitionBytes = 4
-	return s.index.visitTable(tableUsage, func(key, value []byte) error {
+	return op.store.index.visitTable(tableUsage, func(key, value []byte) error {
 		reader := diskformat.NewReader(value)
 		if len(key) < partitionBytes {
 			reader.Fail("key_length=%d", len(key))
 		} else {
-			counter := s.getPartition(protocol.PartitionID(binary.BigEndian.Uint32(key))).getUsageCounter(string(key[partitionBytes:]))
+			counter := op.store.getPartition(protocol.PartitionID(binary.BigEndian.Uint32(key))).getUsageCounter(string(key[partitionBytes:]))
 			counter.objectCount, counter.byteCount = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 		}
 		return finishDecoding(&reader, "usage counter")

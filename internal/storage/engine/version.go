@@ -68,8 +68,8 @@ func (s *Store) RaiseFormat(version format.Version) error {
 	}
 	// The next checkpoint writes the first checkpointCopy.
 	if previous := format.Version(s.format.Swap(uint32(version))); previous != 0 && previous < format.Version3 && version >= format.Version3 {
-		s.checkpointDue.notify()
-		s.checkpointScheduled.notify()
+		s.checkpointer.due.notify()
+		s.checkpointer.scheduled.notify()
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (s *Store) tryPinEntry(key string) *entry {
 	e := shard.table.find(hash, key)
 	if e == nil {
 		// A read that misses the page cache starts its I/O even though it does not wait.
-		if s.pacer.isCongested.Load() {
+		if s.committer.pacer.isCongested.Load() {
 			return nil
 		}
 		view := viewBuffers.Get().(*ViewBuffer)
@@ -199,7 +199,7 @@ func (s *Store) handleStateError(err error) error {
 		return ErrClosed
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnknownFormat) {
-		s.handleIndexDamage(err)
+		s.watchdog.handleIndexDamage(err)
 	}
 	return err
 }

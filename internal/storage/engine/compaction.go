@@ -23,7 +23,7 @@ const (
 // noPredecessor is the groupHeader.previous of a segment outside the log: one of compaction or of the fragment log.
 var noPredecessor = logPosition{segment: math.MaxUint64}
 
-// compaction copies the live records of one segment to Store.compacted. Those segments hold nothing
+// compaction copies the live records of one segment to compactor.output. Those segments hold nothing
 // short-lived, so a fragment is not copied again because of its neighbours. A move has no log record:
 // it is durable with the next checkpoint, and the original stays until then.
 type compaction struct {
@@ -119,7 +119,7 @@ func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) erro
 
 // copyRecord adds a verified record to the copies, and returns its location after the next flush.
 func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (protocol.Location, error) {
-	s, w := c.store, &c.store.compacted
+	s, w := c.store, &c.store.compactor.output
 	if len(c.moves) == 0 {
 		if err := s.ensureSegment(w); err != nil {
 			return protocol.Location{}, err
@@ -138,12 +138,12 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 
 // flush writes the copies, and then makes them the live records.
 func (c *compaction) flush() error {
-	s, w, moves := c.store, &c.store.compacted, c.moves
+	s, w, moves := c.store, &c.store.compactor.output, c.moves
 	if c.moves = moves[:0]; len(moves) == 0 {
 		return nil
 	}
 	s.delayCopies(int64(len(c.group)))
-	if err := errors.Join(s.getFailure(), s.waitForCheckpoint()); err != nil {
+	if err := errors.Join(s.watchdog.getFailure(), s.checkpointer.waitForCheckpoint()); err != nil {
 		return err
 	}
 	start, group := w.offset, w.finishGroup(c.group)
@@ -156,7 +156,7 @@ func (c *compaction) flush() error {
 		o.location = move.destination
 		ahead.advance(group[o.location.Offset-start:])
 		err := o.decode(group[o.location.Offset-start:][:o.location.Length])
-		if o.movedFrom = move.source; err == nil && (o.kind != recordFragment || !s.moveTableFragment(&o)) {
+		if o.movedFrom = move.source; err == nil && (o.kind != recordFragment || !s.compactor.moveTableFragment(&o)) {
 			if err = s.loadDependencies(&o); err == nil {
 				s.applyOperation(&o, s.getUptime())
 			}
@@ -178,7 +178,7 @@ func (c *compaction) flush() error {
 func (s *Store) delayCopies(byteCount int64) {
 	deadline := s.getUptime() + time.Duration(byteCount)*time.Second/congestedBytesPerSecond
 	dueBytes := s.counters.commitBytes.Load() + byteCount/congestedCopyFactor
-	for s.pacer.isCongested.Load() && !s.disk.Load().isLow && !s.isBacklogged.Load() && !s.isClosed.Load() &&
+	for s.committer.pacer.isCongested.Load() && !s.capacity.disk.Load().isLow && !s.checkpointer.isBacklogged.Load() && !s.isClosed.Load() &&
 		s.getUptime() < deadline && s.counters.commitBytes.Load() < dueBytes {
 		time.Sleep(congestedPollDelay)
 	}
@@ -186,7 +186,8 @@ func (s *Store) delayCopies(byteCount int64) {
 
 // moveTableFragment is moveFragment without the key state. It returns false if the table does not have
 // the fragment, or if a change of the key is on its way there.
-func (s *Store) moveTableFragment(o *operation) bool {
+func (co *compactor) moveTableFragment(o *operation) bool {
+	s := co.store
 	shard, hash := s.findShard(o.key)
 	r := stateRecord{kind: stateRecordMove, key: o.key, source: getAddress(o.movedFrom), fragment: getAddress(o.location)}
 	table := s.states.findTable(o.key)
@@ -201,11 +202,11 @@ func (s *Store) moveTableFragment(o *operation) bool {
 	if e != nil {
 		e.state.Fragments[0].Location = o.location
 	}
-	s.dirty.moveRecords = r.appendTo(s.dirty.moveRecords, s.states.log.salt)
-	s.dirty.memoryBytes += heapFactor * int64(r.getLiveBytes())
-	s.addLiveRecord(o.location)
-	s.removeLiveRecord(o.movedFrom)
-	s.scheduleCheckpoint()
+	s.checkpointer.dirty.moveRecords = r.appendTo(s.checkpointer.dirty.moveRecords, s.states.log.salt)
+	s.checkpointer.dirty.memoryBytes += heapFactor * int64(r.getLiveBytes())
+	s.space.addLiveRecord(o.location)
+	s.space.removeLiveRecord(o.movedFrom)
+	s.checkpointer.scheduleCheckpoint()
 	return true
 }
 

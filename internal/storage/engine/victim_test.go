@@ -60,11 +60,11 @@ func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
 			}
 			// recentBytes decays, so it depends on the duration of the writes.
 			waitUntil(t, "maintenance", func() bool {
-				s.activity.mutex.Lock()
-				defer s.activity.mutex.Unlock()
-				return s.activity.bytesAtLastUpdate > keyCount/2*fragmentBytes*9/10
+				s.compactor.activity.mutex.Lock()
+				defer s.compactor.activity.mutex.Unlock()
+				return s.compactor.activity.bytesAtLastUpdate > keyCount/2*fragmentBytes*9/10
 			})
-			victim, _ := s.chooseVictim(s.getUptime(), false)
+			victim, _ := s.compactor.chooseVictim(s.getUptime(), false)
 			require.Nil(t, victim)
 			require.Zero(t, s.GetStats().CompactedBytes)
 		})
@@ -74,7 +74,7 @@ func TestBusyStoreKeepsGarbageUpToItsLiveBytesIfTheDiskHasSpace(t *testing.T) {
 func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
 	// The checkpointer must be idle, because only one goroutine may write the index.
-	waitUntil(t, "the first checkpoint", func() bool { return s.getDurableGeneration() == 1 })
+	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() == 1 })
 	getSublevelCount := func() int32 { return s.index.current.db.Metrics().Levels[0].Sublevels }
 	writeBatches := func(count int) {
 		for range count {
@@ -95,7 +95,7 @@ func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
 
 func TestCopiesWaitForACongestedDiskUnlessItNeedsSpace(t *testing.T) {
 	s := openStoppedStore(t, newManualOptions(vfs.NewMem()))
-	s.pacer.isCongested.Store(true)
+	s.committer.pacer.isCongested.Store(true)
 	done := make(chan struct{})
 	go func() {
 		s.delayCopies(3600 * congestedBytesPerSecond)
@@ -106,6 +106,6 @@ func TestCopiesWaitForACongestedDiskUnlessItNeedsSpace(t *testing.T) {
 		t.Fatal("the copies did not wait")
 	case <-time.After(3 * congestedPollDelay):
 	}
-	s.disk.Store(&diskSpace{isLow: true})
+	s.capacity.disk.Store(&diskSpace{isLow: true})
 	<-done
 }

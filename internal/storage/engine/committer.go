@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -16,16 +18,46 @@ const (
 	backlogPollDelay  = time.Millisecond
 )
 
-// runCommitter is the only goroutine that appends to the log and calls deferred completions.
-func (s *Store) runCommitter() {
-	pacer := &s.pacer
+// committer writes the queued operations to the log in groups, and applies each group once it is synced. Its goroutine
+// owns every field without a comment that says otherwise.
+type committer struct {
+	store            *Store
+	log, fragmentLog logWriter
+	// Any goroutine may use pacer.observeRead and pacer.isCongested.
+	pacer     commitPacer
+	lazyTimer *time.Timer
+	flushers  []Flusher
+	// completedState is the copy that the current completion receives.
+	completedState protocol.KeyState
+
+	// applyMutex is held while a group is applied, so that a checkpoint begins between two groups.
+	applyMutex sync.Mutex
+	// isFailing tells any goroutine that the latest group or Store.CheckWrites has failed.
+	isFailing atomic.Bool
+	// stopped is closed when run returns.
+	stopped chan struct{}
+}
+
+func (c *committer) initialize(s *Store) {
+	c.store, c.stopped = s, make(chan struct{})
+	c.fragmentLog.previous = noPredecessor
+	c.pacer.minInterval, c.pacer.maxInterval = s.options.SharedCommitInterval, s.options.MaxCommitInterval
+	c.lazyTimer = time.NewTimer(lazyCommitDelay)
+	c.lazyTimer.Stop()
+}
+
+// run is the only goroutine that appends to the log and calls deferred completions.
+func (c *committer) run() {
+	defer close(c.stopped)
+	s := c.store
+	pacer := &c.pacer
 	var batch queuedBatch
 	for {
-		status := s.waitForOperations()
+		status := c.waitForOperations()
 		if status.isEmpty {
-			s.applyMutex.Lock()
-			s.sealLogSegments(true)
-			s.applyMutex.Unlock()
+			c.applyMutex.Lock()
+			c.sealLogSegments(true)
+			c.applyMutex.Unlock()
 			return
 		}
 		if status.byteCount < eagerQueueBytes {
@@ -45,7 +77,7 @@ func (s *Store) runCommitter() {
 			if group.operations = remaining.operations[:length]; length != len(remaining.operations) {
 				group.number--
 			}
-			s.commitGroup(group)
+			c.commitGroup(group)
 			remaining.appliedRecords, remaining.operations = nil, remaining.operations[length:]
 		}
 		clear(batch.operations)
@@ -53,20 +85,20 @@ func (s *Store) runCommitter() {
 }
 
 // waitForOperations returns an empty status only when the queue is closed.
-func (s *Store) waitForOperations() queueStatus {
+func (c *committer) waitForOperations() queueStatus {
 	var lazyDeadline <-chan time.Time
 	for {
-		status := s.queue.getStatus()
+		status := c.store.queue.getStatus()
 		if status.isUrgent || status.isClosed {
 			return status
 		}
 		if !status.isEmpty && lazyDeadline == nil {
-			s.lazyTimer.Reset(lazyCommitDelay)
-			defer s.lazyTimer.Stop()
-			lazyDeadline = s.lazyTimer.C
+			c.lazyTimer.Reset(lazyCommitDelay)
+			defer c.lazyTimer.Stop()
+			lazyDeadline = c.lazyTimer.C
 		}
 		select {
-		case <-s.queue.wakeup:
+		case <-c.store.queue.wakeup:
 		case <-lazyDeadline:
 			return status
 		}
@@ -86,62 +118,64 @@ func getGroupLength(operations []*operation) int {
 }
 
 // commitGroup takes a part of a batch, with the number of the latest batch that is complete with it.
-func (s *Store) commitGroup(group queuedBatch) {
+func (c *committer) commitGroup(group queuedBatch) {
+	s := c.store
 	// The misses of queued changes are repeated only by a later group, so any stall of this one counts.
 	call := s.monitor.beginCall()
-	operations, err := group.operations, s.waitForCheckpoint()
+	operations, err := group.operations, s.checkpointer.waitForCheckpoint()
 	if err == nil {
 		s.prepareOperations(operations)
 		s.refuseExcessFragments(operations)
 		s.refuseExcessKeys(operations)
-		s.refuseExcessBytes(operations)
-		err = s.writeGroup(group.appliedRecords, operations)
+		s.capacity.refuseExcessBytes(operations)
+		err = c.writeGroup(group.appliedRecords, operations)
 	}
 	s.monitor.endCall(call)
-	s.applyMutex.Lock()
-	flushers, shouldSeal := s.applyGroup(operations, err)
-	s.sealLogSegments(shouldSeal)
-	s.applyMutex.Unlock()
+	c.applyMutex.Lock()
+	flushers, shouldSeal := c.applyGroup(operations, err)
+	c.sealLogSegments(shouldSeal)
+	c.applyMutex.Unlock()
 	// This precedes the replies, which cause the confirms.
 	s.queue.appliedBatch.Store(group.number)
 	for _, flusher := range flushers {
 		flusher.Flush()
 	}
 	clear(flushers)
-	s.flushers = flushers[:0]
+	c.flushers = flushers[:0]
 	if err != nil {
 		s.counters.failedCommitCount.Add(1)
 		s.logFailure("group commit failed", err)
-		s.maintenanceWakeup.notify()
+		s.compactor.wakeup.notify()
 		time.Sleep(failedCommitDelay)
 	}
 }
 
-// sealLogSegments seals the full segments of the committer, or all of them. It requires s.applyMutex.
-func (s *Store) sealLogSegments(sealsAll bool) {
-	for _, w := range [...]*logWriter{&s.log, &s.fragmentLog} {
-		if sealsAll || int64(w.offset) >= s.options.SegmentBytes {
-			s.sealSegment(w)
+// sealLogSegments seals the full segments of the committer, or all of them. It requires committer.applyMutex.
+func (c *committer) sealLogSegments(sealsAll bool) {
+	for _, w := range [...]*logWriter{&c.log, &c.fragmentLog} {
+		if sealsAll || int64(w.offset) >= c.store.options.SegmentBytes {
+			c.store.sealSegment(w)
 		}
 	}
 }
 
 // waitForCheckpoint bounds the dirty state and the log tail. It fails if no checkpoint can be written.
-func (s *Store) waitForCheckpoint() error {
-	for s.isBacklogged.Load() {
-		if s.isCheckpointFailing.Load() {
+func (cp *checkpointer) waitForCheckpoint() error {
+	for cp.isBacklogged.Load() {
+		if cp.isFailing.Load() {
 			return fmt.Errorf("%w: checkpoints are failing", ErrOverloaded)
 		}
 		select {
 		case <-time.After(backlogPollDelay):
-		case <-s.committerStopped:
+		case <-cp.store.committer.stopped:
 			return ErrClosed
 		}
 	}
 	return nil
 }
 
-func (s *Store) writeGroup(appliedRecords []byte, operations []*operation) error {
+func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) error {
+	s := c.store
 	recordCount := 0
 	for range splitEncodings(appliedRecords) {
 		recordCount++
@@ -155,31 +189,32 @@ func (s *Store) writeGroup(appliedRecords []byte, operations []*operation) error
 		return nil
 	}
 	start := s.getUptime()
-	err := s.separateFragments(operations)
+	err := c.separateFragments(operations)
 	logStart := s.getUptime()
 	if err == nil {
-		err = s.appendGroup(appliedRecords, operations)
+		err = c.appendGroup(appliedRecords, operations)
 	}
-	if s.isCommitFailing.Store(err != nil); err != nil {
+	if c.isFailing.Store(err != nil); err != nil {
 		return err
 	}
 	s.counters.commitCount.Add(1)
 	s.counters.commitRecordCount.Add(int64(recordCount))
 	end := s.getUptime()
 	s.counters.commitNanos.Add(int64(end - start))
-	s.pacer.observeSync(end-logStart, len(s.log.buffer))
+	c.pacer.observeSync(end-logStart, len(c.log.buffer))
 	return nil
 }
 
-// applyGroup applies, completes and releases operations. It requires s.applyMutex.
-func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []Flusher, shouldSeal bool) {
-	flushers = s.flushers
+// applyGroup applies, completes and releases operations. It requires committer.applyMutex.
+func (c *committer) applyGroup(operations []*operation, writeErr error) (flushers []Flusher, shouldSeal bool) {
+	s := c.store
+	flushers = c.flushers
 	now := s.getUptime()
 	var queuedBytes int64
 	for _, o := range operations {
 		queuedBytes += o.queuedBytes
 	}
-	s.queue.discharge(queuedBytes)
+	s.queue.releaseBytes(queuedBytes)
 	s.prefetchPartitions(len(operations))
 	for index, o := range operations {
 		prefetchOperations(operations[index:])
@@ -197,23 +232,23 @@ func (s *Store) applyGroup(operations []*operation, writeErr error) (flushers []
 		shouldSeal = shouldSeal || o.shouldSeal
 		s.releaseOperation(o)
 	}
-	if s.log.active != nil && s.log.offset != 0 {
-		s.advancePosition(logPosition{s.log.active.id, s.log.offset})
+	if c.log.active != nil && c.log.offset != 0 {
+		s.advancePosition(logPosition{c.log.active.id, c.log.offset})
 	}
 	return flushers, shouldSeal
 }
 
-// advancePosition records that the log is applied up to end. It requires s.applyMutex.
+// advancePosition records that the log is applied up to end. It requires committer.applyMutex.
 func (s *Store) advancePosition(end logPosition) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if end == s.applied.logPosition {
 		return
 	}
-	s.dirty.logBytes += int64(end.offset)
+	s.checkpointer.dirty.logBytes += int64(end.offset)
 	if end.segment == s.applied.segment {
-		s.dirty.logBytes -= int64(s.applied.offset)
+		s.checkpointer.dirty.logBytes -= int64(s.applied.offset)
 	}
 	s.applied = appliedPosition{logPosition: end}
-	s.scheduleCheckpoint()
+	s.checkpointer.scheduleCheckpoint()
 }

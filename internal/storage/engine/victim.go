@@ -33,15 +33,16 @@ const (
 
 // chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage or
 // no space for the copies. isPostponed says that a segment was passed over because its compaction has failed.
-func (s *Store) chooseVictim(now time.Duration, isIdle bool) (victim *segment, isPostponed bool) {
-	disk := s.disk.Load()
+func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segment, isPostponed bool) {
+	s := co.store
+	disk := s.capacity.disk.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	share, isDue := s.getGarbageShare(now, disk, isIdle)
+	share, isDue := co.getGarbageShare(now, disk, isIdle)
 	if !isDue {
 		return nil, false
 	}
-	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, s.getUnclaimedBytes()-disk.compactionFloor
+	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, s.capacity.getUnclaimedBytes()-disk.compactionFloor
 	for _, g := range s.segments.byID {
 		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
 			break
@@ -70,26 +71,27 @@ func (g *segment) getCopiedBytes(now time.Duration, copiesRetired bool) int64 {
 
 // getGarbageShare returns the share of the live bytes that garbage is to be reduced to. Compaction
 // consumes space until a checkpoint frees its victims, so with little space it requests one and waits.
-// It requires s.mutex.
-func (s *Store) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool) (share float64, isDue bool) {
-	garbageBytes, pendingBytes, spareBytes := s.space.fileBytes-s.space.liveBytes, int64(0), s.spareBytes.Load()
+// It requires Store.mutex.
+func (co *compactor) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool) (share float64, isDue bool) {
+	s := co.store
+	garbageBytes, pendingBytes, spareBytes := s.space.fileBytes-s.space.liveBytes, int64(0), s.capacity.spareBytes.Load()
 	for g := range s.space.empty {
 		if g.getCopiedBytes(now, disk.isLow) == 0 {
 			garbageBytes -= g.fileBytes
 		}
-		if g.readableUntil <= now && g.generation > s.getDurableGeneration() {
+		if g.readableUntil <= now && g.generation > s.checkpointer.getDurableGeneration() {
 			pendingBytes += g.fileBytes
 		}
 	}
 	if pendingBytes != 0 && spareBytes < disk.headroomBytes*3/4 {
-		if s.checkpointDue.notify(); spareBytes < disk.headroomBytes/2 {
+		if s.checkpointer.due.notify(); spareBytes < disk.headroomBytes/2 {
 			return 0, false
 		}
 	}
-	churnBytes := min(churnFactor*s.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
+	churnBytes := min(churnFactor*co.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
 	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+churnBytes
 	switch {
-	case s.getUnclaimedBytes() < disk.getFloor(classRequired):
+	case s.capacity.getUnclaimedBytes() < disk.getFloor(classRequired):
 		return reserveGarbageShare, true
 	case spareBytes+pendingBytes < disk.headroomBytes:
 		share, allowance = minGarbageShare, 0
@@ -109,20 +111,21 @@ func (s *Store) requestSeal() error {
 }
 
 // compactSegment copies the live records of g, after which g is empty.
-func (s *Store) compactSegment(g *segment) error {
+func (co *compactor) compactSegment(g *segment) error {
+	s := co.store
 	s.mutex.Lock()
-	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), s.disk.Load().isLow)
+	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), s.capacity.disk.Load().isLow)
 	s.mutex.Unlock()
-	if g == s.compacted.active {
-		s.sealSegment(&s.compacted)
+	if g == co.output.active {
+		s.sealSegment(&co.output)
 		return nil
 	}
 	if isActive {
 		return s.requestSeal()
 	}
-	s.victimBytes.Store(copiedBytes)
-	defer s.victimBytes.Store(0)
-	c := compaction{store: s, slice: s.beginTimeSlice(), copiesRetired: s.disk.Load().isLow}
+	s.capacity.victimBytes.Store(copiedBytes)
+	defer s.capacity.victimBytes.Store(0)
+	c := compaction{store: s, slice: s.beginTimeSlice(), copiesRetired: s.capacity.disk.Load().isLow}
 	err := errors.Join(c.copyLiveRecords(g), c.flush())
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err

@@ -1,0 +1,322 @@
+package engine
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/base/prefetch"
+)
+
+const (
+	// checkpointLogBytes starts a checkpoint early, which bounds the replay after a crash.
+	checkpointLogBytes = 256 << 20
+	// busyLogBytes per CheckpointInterval put a checkpoint off until it is due by size: under load, it
+	// rewrites the same hot keys however soon it follows the last one.
+	busyLogBytes = 8 << 20
+	// activeLogBytes put it off for up to maxActiveIntervals, because its syncs and its index file cost the same
+	// for few changes as for many (journal/message-cost.md).
+	activeLogBytes     = 32 << 10
+	maxActiveIntervals = 12
+	// backlogFactor times the threshold of a checkpoint makes commits wait for one.
+	backlogFactor = 2
+	// A checkpoint is also due when it may take half the spare bytes, and 1/dueMarginDivisor of diskSpace.marginBytes.
+	dueMarginDivisor = 8
+	// minRebuildMemoryBytes is the least such threshold in a rebuild, where a checkpoint frees no segment and adds padding and an index file.
+	minRebuildMemoryBytes = 4 << 20
+	// entriesPerLock bounds the time for which a checkpoint delays a change.
+	entriesPerLock = 32
+)
+
+// checkpointer makes the applied changes durable without the log, so that a restart replays little and segments can be freed.
+type checkpointer struct {
+	store *Store
+	// dueMemoryBytes of dirty state start a checkpoint early, on average.
+	dueMemoryBytes int64
+	// stateBatch belongs to the goroutine that writes a checkpoint.
+	stateBatch stateBatch
+
+	// Store.mutex guards dirty and unfinished.
+	dirty dirtySet
+	// unfinished is the checkpoint that has begun and is not yet durable. Only the goroutine that writes it sets this field.
+	unfinished *checkpoint
+
+	durableGeneration atomic.Uint64
+	// isBacklogged makes commits wait for a checkpoint, and isFailing says that the latest one has failed.
+	isBacklogged, isFailing atomic.Bool
+	// scheduled announces the first change after a checkpoint, due ends the wait for the next one, and finished follows it.
+	scheduled, due, finished signal
+}
+
+func (cp *checkpointer) initialize(s *Store, dueMemoryBytes int64) {
+	cp.store, cp.dueMemoryBytes = s, dueMemoryBytes
+	cp.scheduled, cp.due, cp.finished = newSignal(), newSignal(), newSignal()
+	cp.dirty = cp.newDirtySet(1)
+}
+
+func (cp *checkpointer) getDurableGeneration() generation {
+	return generation(cp.durableGeneration.Load())
+}
+
+func (cp *checkpointer) newDirtySet(g generation) dirtySet {
+	return dirtySet{
+		generation: g, unindexed: new(unindexedKeys), releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
+		dueMemoryBytes: cp.dueMemoryBytes*3/4 + rand.Int64N(cp.dueMemoryBytes/2),
+		dueLogBytes:    checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
+	}
+}
+
+// scheduleCheckpoint is called after every change. It requires Store.mutex, as do the next two functions.
+func (cp *checkpointer) scheduleCheckpoint() {
+	s := cp.store
+	d := &cp.dirty
+	if !d.isScheduled {
+		d.isScheduled = true
+		cp.scheduled.notify()
+		s.compactor.wakeup.notify()
+	}
+	cp.updateCheckpointBytes()
+	dueDiskBytes := max(s.capacity.spareBytes.Load()/2, s.capacity.disk.Load().marginBytes/dueMarginDivisor)
+	if s.isRebuilding() {
+		dueDiskBytes = max(dueDiskBytes, minRebuildMemoryBytes)
+	}
+	if d.memoryBytes < min(d.dueMemoryBytes, dueDiskBytes) && d.logBytes < d.dueLogBytes {
+		return
+	}
+	if !d.isDue {
+		d.isDue = true
+		cp.due.notify()
+	}
+	if d.memoryBytes >= backlogFactor*cp.dueMemoryBytes || d.logBytes >= backlogFactor*checkpointLogBytes {
+		cp.isBacklogged.Store(true)
+	}
+}
+
+// markEntryDirty pins e until the next checkpoint is durable.
+func (cp *checkpointer) markEntryDirty(e *entry, growth int64) {
+	if e.generation != cp.dirty.generation {
+		e.generation, growth = cp.dirty.generation, e.cost
+		e.pinCount.Add(1)
+		cp.dirty.entries = append(cp.dirty.entries, e)
+	}
+	cp.dirty.memoryBytes += growth
+	cp.scheduleCheckpoint()
+}
+
+// captureEntry encodes e into the unfinished checkpoint, if it belongs there and is not yet in it.
+func (cp *checkpointer) captureEntry(e *entry) {
+	c := cp.unfinished
+	if c == nil || e.generation != c.generation || e.capturedGeneration == c.generation {
+		return
+	}
+	c.putEntry(e)
+	e.capturedGeneration = c.generation
+}
+
+func (cp *checkpointer) run() {
+	// The first checkpoint records this boot, so that its positions can be resolved after a crash.
+	for isDue := cp.getDurableGeneration() == 0; isDue || cp.waitUntilDue(); isDue = false {
+		err := cp.writeCheckpoint()
+		if cp.isFailing.Store(err != nil); err != nil {
+			cp.store.logFailure("checkpoint failed", err)
+		}
+	}
+}
+
+// waitUntilDue returns false when the store is closing.
+func (cp *checkpointer) waitUntilDue() bool {
+	s := cp.store
+	delay, due := min(time.Second, s.options.CheckpointInterval), signal(nil)
+	if !cp.isFailing.Load() {
+		delay, due = s.options.CheckpointInterval, cp.due
+		select {
+		case <-cp.scheduled:
+		case <-s.committer.stopped:
+			return false
+		}
+	}
+	for previousLogBytes, remainingCount := int64(0), maxActiveIntervals-1-rand.IntN(maxActiveIntervals/2); ; remainingCount-- {
+		select {
+		case <-time.After(delay):
+		case <-due:
+			return true
+		case <-s.committer.stopped:
+			return false
+		}
+		s.mutex.Lock()
+		logBytes := cp.dirty.logBytes
+		s.mutex.Unlock()
+		if due == nil || !postponesCheckpoint(logBytes-previousLogBytes, remainingCount) || s.capacity.disk.Load().isLow {
+			return true
+		}
+		previousLogBytes = logBytes
+	}
+}
+
+// postponesCheckpoint reports whether an interval with addedLogBytes postpones a checkpoint. An active store
+// may do so remainingCount more times.
+func postponesCheckpoint(addedLogBytes int64, remainingCount int) bool {
+	return addedLogBytes >= busyLogBytes || addedLogBytes >= activeLogBytes && remainingCount > 0
+}
+
+// writeCheckpoint makes every applied change durable without the log. One goroutine calls it at a time.
+func (cp *checkpointer) writeCheckpoint() error {
+	if cp.unfinished != nil {
+		if err := cp.finishCheckpoint(); err != nil {
+			return err
+		}
+	}
+	cp.beginCheckpoint()
+	cp.captureEntries()
+	return cp.finishCheckpoint()
+}
+
+// beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
+func (cp *checkpointer) beginCheckpoint() {
+	s := cp.store
+	c := &checkpoint{keyBatch: keyBatch{states: &cp.stateBatch}}
+	s.mutex.Lock()
+	allowanceBytes := cp.getStateAllowance()
+	s.mutex.Unlock()
+	maxCopiedBytes := min(max(cp.dueMemoryBytes/copyMemoryDivisor, minCompactionBytes), max(s.capacity.getReleasableBytes()/2, 0))
+	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, s.beginTimeSlice()); err != nil {
+		s.logFailure("cannot compact the state log", s.handleStateError(err))
+	}
+	s.delayCopies(int64(c.states.copiedBytes))
+	// The batch is allocated in advance, because growing it would copy it under Store.mutex. A state
+	// takes about an eighth of the cost of an entry.
+	const costPerBatchByte = 8
+	s.mutex.Lock()
+	byteCount, entryCount := int(cp.dirty.memoryBytes/costPerBatchByte)+len(cp.dirty.moveRecords), len(cp.dirty.entries)
+	s.mutex.Unlock()
+	c.states.data, c.states.updates = slices.Grow(c.states.data, byteCount), slices.Grow(c.states.updates, entryCount+entryCount/8)
+
+	s.committer.applyMutex.Lock()
+	defer s.committer.applyMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.dirtySet, cp.dirty, cp.unfinished = cp.dirty, cp.newDirtySet(cp.dirty.generation+1), c
+	cp.updateCheckpointBytes()
+	if c.states.isCopyLimited {
+		cp.dirty.dueMemoryBytes /= copyMemoryDivisor
+	}
+	cp.isBacklogged.Store(false)
+	cp.scheduled.clear()
+	cp.due.clear()
+
+	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.next, s.copyBytes}
+	c.allNamed = maps.Clone(s.named)
+	// The moves precede the states, because a key is not moved in the table once it has changed.
+	c.states.data = append(c.states.data, c.moveRecords...)
+	for _, p := range c.partitions {
+		c.value = appendPartition(c.value[:0], p)
+		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
+	}
+	c.putUsage(c.usage)
+	for _, g := range c.segments {
+		c.putCount(tableSegment, g.id, uint64(g.liveBytes))
+	}
+	for _, b := range c.blobs {
+		if c.value = c.value[:0]; b.referenceCount != 0 {
+			c.value = appendBlob(c.value, b)
+		}
+		c.put(formatNumericKey(tableBlob, uint64(b.id)), c.value)
+	}
+	for id := range c.releases {
+		c.putCount(tableRelease, uint64(id), s.releases[id].count)
+	}
+	for name := range c.named {
+		c.put(appendStateKey(nil, tableNamed, name), s.named[name])
+	}
+}
+
+// finishCheckpoint writes cp.unfinished, and then lets the cache forget what the state log has.
+func (cp *checkpointer) finishCheckpoint() error {
+	s := cp.store
+	c := cp.unfinished
+	if err := s.watchdog.checkDirectory(); err != nil {
+		return err
+	}
+	if err := c.states.write(); err != nil {
+		return fmt.Errorf("append to the state log: %w", err)
+	}
+	c.put([]byte{tableCheckpoint}, c.header.encode())
+	s.index.setBusy(c.isDue)
+	if err := s.index.write(&c.indexBatch); err != nil {
+		return err
+	}
+	if err := cp.writeCheckpointCopy(checkpointCopy{c.header, c.allNamed}); err != nil {
+		return err
+	}
+	if err := c.states.publish(s.beginTimeSlice()); err != nil {
+		s.logFailure("cannot delete a file of the state log", err)
+	}
+	s.measureIndex()
+	s.capacity.checkFreeSpace()
+	s.mutex.Lock()
+	cp.unfinished = nil
+	cp.updateCheckpointBytes()
+	cp.durableGeneration.Store(uint64(c.generation))
+	if c.states.next.getExcessBytes() > 0 {
+		cp.scheduleCheckpoint()
+	}
+	for _, b := range c.blobs {
+		s.evictBlob(b)
+	}
+	s.mutex.Unlock()
+	cp.visitInChunks(c.entries, func(chunk []*entry) {
+		cp.releaseEntries(chunk, c.generation)
+		// The next checkpoint will probably need the memory for as many other keys.
+		if c.memoryBytes >= c.dueMemoryBytes {
+			s.cache.evictEntries(chunk)
+		}
+	})
+	s.compactor.wakeup.notify()
+	cp.finished.notify()
+	return nil
+}
+
+func (s *Store) measureIndex() {
+	_, tableBytes := s.states.measureTables()
+	s.counters.tableBytes.Store(tableBytes)
+	s.counters.indexBytes.Store(s.index.getDiskBytes() + s.states.getDiskBytes())
+}
+
+func (cp *checkpointer) captureEntries() {
+	cp.visitInChunks(cp.unfinished.entries, func(chunk []*entry) {
+		for _, e := range chunk {
+			e.addresses.prefetchState(true)
+		}
+		cp.store.mutex.Lock()
+		defer cp.store.mutex.Unlock()
+		for _, e := range chunk {
+			cp.captureEntry(e)
+		}
+	})
+}
+
+// releaseEntries unpins the entries of a durable checkpoint.
+func (cp *checkpointer) releaseEntries(entries []*entry, durable generation) {
+	cp.store.mutex.Lock()
+	defer cp.store.mutex.Unlock()
+	for _, e := range entries {
+		if e.generation == durable {
+			e.unlinkChange()
+		}
+		e.unpin()
+	}
+}
+
+func (cp *checkpointer) visitInChunks(entries []*entry, visit func(chunk []*entry)) {
+	slice := cp.store.beginTimeSlice()
+	for chunk := range slices.Chunk(entries, entriesPerLock) {
+		for _, e := range chunk {
+			prefetch.OwnValue(e)
+		}
+		visit(chunk)
+		slice.advance(len(chunk))
+	}
+}

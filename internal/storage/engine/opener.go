@@ -1,0 +1,223 @@
+package engine
+
+import (
+	"errors"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskformat"
+)
+
+// opener holds the state of one attempt to recover a store. It runs on the goroutine of Open, before any other has started.
+type opener struct {
+	store *Store
+	// isReplaying is true while the log is applied, and isRebuilding while the index is rebuilt from the segments.
+	isReplaying, isRebuilding bool
+	// salvagedPosition is not nil if a rebuild has recovered every key state and named record as of that position.
+	salvagedPosition *appliedPosition
+	// salvagedLogs is the result of listSalvagedLogs, and rebuildProgress the progress of the last.
+	salvagedLogs    []salvagedLog
+	rebuildProgress int64
+	// salvagesOnlyFragments says that a rebuild is reading records of which it lacks nothing but the fragments.
+	salvagesOnlyFragments bool
+	salvaged              map[blobID]*salvagedBlob
+	targetReader          groupReader
+	// puncher is nil unless the disk has lacked the space for a checkpoint.
+	puncher *holePuncher
+}
+
+// The next three methods are for the code that both Open and a running store use.
+
+func (s *Store) isReplaying() bool { return s.opener != nil && s.opener.isReplaying }
+
+func (s *Store) isRebuilding() bool { return s.opener != nil && s.opener.isRebuilding }
+
+func (s *Store) salvagesOnlyFragments() bool {
+	return s.opener != nil && s.opener.salvagesOnlyFragments
+}
+
+func (op *opener) prepareDirectories() error {
+	s := op.store
+	beginsRebuild := op.isRebuilding && op.rebuildProgress == 0
+	if beginsRebuild {
+		err := errors.Join(s.root.moveDirectory(indexDirectoryName, damagedIndexDirectoryName), s.root.moveDirectory(stateDirectoryName, salvagedStateDirectoryName))
+		if err != nil {
+			return err
+		}
+	}
+	if s.recovery.IsNew || beginsRebuild {
+		if err := errors.Join(s.fs.RemoveAll(s.index.directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
+			return err
+		}
+	}
+	for _, path := range []string{s.index.directory, s.states.log.path, s.segments.directory} {
+		if err := createDirectory(s.fs, path); err != nil {
+			return err
+		}
+	}
+	if s.isReadOnly() {
+		return nil
+	}
+	// A process crash may have left entries that are not yet durable.
+	return errors.Join(syncDirectory(s.fs, s.root.path), syncDirectory(s.fs, s.segments.directory))
+}
+
+func (op *opener) loadState() error {
+	s := op.store
+	if err := s.index.verifyManifest(); err != nil {
+		return err
+	}
+	// An existing index is read-only until the log tail has been decoded.
+	if err := s.index.open(!s.recovery.IsNew && !op.isRebuilding); err != nil {
+		return err
+	}
+	var header checkpointRecord
+	isFound, err := s.index.get([]byte{tableCheckpoint}, header.decode)
+	switch {
+	case err != nil:
+		return err
+	case op.rebuildProgress != 0 && (header.states == nil || header.position != s.applied):
+		// The progress file is removed before the replay of the log, except by the release of format 2.
+		return errors.New("it has no checkpoint record of the interrupted rebuild")
+	case op.hasNewerCheckpointCopy(&header):
+		return errors.New("its checkpoint record is older than the copy in the state log")
+	case isFound:
+		s.applied, s.sequence, s.copyBytes = header.position, header.boots[len(header.boots)-1].Sequence, header.copyBytes
+		s.earlierBoots = header.boots[max(0, len(header.boots)-maxBootCount):]
+	case !s.recovery.IsNew && !op.isRebuilding:
+		return errors.New("it has no checkpoint record")
+	}
+	var unlisted *logPosition
+	if s.index.current.isReadOnly {
+		if unlisted, err = s.index.findUnlistedCheckpoint(s.applied.logPosition); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(op.loadSegments(), op.loadTables()); err != nil {
+		return err
+	}
+	switch {
+	case op.isRebuilding && header.states != nil:
+		if err = s.states.load(*header.states, s.keyCounts[FilterAll]); err == nil {
+			err = op.salvageMarkers()
+		}
+	case op.isRebuilding:
+		err = op.salvageMarkers()
+	case header.states != nil:
+		err = s.states.load(*header.states, s.keyCounts[FilterAll])
+	case isFound:
+		err = op.convertIndex(&header)
+	}
+	if err != nil {
+		return err
+	}
+	if err := op.replayLog(); err != nil || unlisted == nil {
+		return err
+	}
+	return op.verifyUnlistedCheckpoint(*unlisted)
+}
+
+func (op *opener) loadSegments() error {
+	s := op.store
+	liveBytes := make(map[uint64]int64)
+	if err := s.visitNumericTable(tableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.segments.directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		id, isSegment := parseNumberedName(name, segmentSuffix)
+		if !isSegment {
+			continue
+		}
+		info, err := s.fs.Stat(s.segments.getPath(id))
+		if err != nil {
+			return err
+		}
+		// Generation 1 keeps every file until the first checkpoint of this boot.
+		g := &segment{id: id, fileBytes: info.Size(), liveBytes: liveBytes[id]}
+		s.space.registerSegment(g)
+		if g.liveBytes == 0 {
+			s.space.adjustLiveBytes(g, 0)
+		} else if g.fileBytes < g.liveBytes {
+			s.space.noteMissingSegment(g)
+		}
+		delete(liveBytes, id)
+	}
+	for id, byteCount := range liveBytes {
+		g := &segment{id: id, fileBytes: byteCount, liveBytes: byteCount}
+		s.space.registerSegment(g)
+		s.space.noteMissingSegment(g)
+	}
+	lastID := s.applied.segment
+	for id := range s.segments.byID {
+		lastID = max(lastID, id)
+	}
+	s.lastSegmentCounter.Store(getCounter(lastID))
+	return nil
+}
+
+func (op *opener) loadTables() error {
+	s := op.store
+	return errors.Join(
+		op.loadUsage(),
+		s.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
+			p := s.getPartition(protocol.PartitionID(id))
+			readPartition(value, p)
+			for filter, count := range p.keyCounts {
+				s.keyCounts[filter] += count
+			}
+		}),
+		s.visitNumericTable(tableRelease, func(id uint64, value *diskformat.Reader) {
+			s.releases[blobID(id)] = release{count: value.ReadUvarint()}
+		}),
+		s.index.visitTable(tableNamed, func(name, value []byte) error {
+			s.named[string(name)] = append([]byte(nil), value...)
+			return nil
+		}))
+}
+
+// finishRecovery makes the creation of the store, its rebuild, or the loss of its named records, durable before
+// anybody can act on it. Otherwise the first checkpoint is left to the background.
+func (op *opener) finishRecovery() error {
+	s := op.store
+	if s.isReadOnly() && !s.recovery.MayLackMarkers {
+		return nil
+	}
+	if err := s.states.removeUnusedFiles(); err != nil {
+		return err
+	}
+	if op.puncher == nil && !s.recovery.IsNew && !op.isRebuilding && op.lacksCheckpointSpace() {
+		return errNoCheckpointSpace
+	}
+	if s.recovery.MayLackMarkers {
+		for name := range s.named {
+			s.setNamedRecord(name, nil)
+		}
+	} else if !s.recovery.IsNew && !op.isRebuilding {
+		// On a disk without any free space, the read-only index serves until a checkpoint succeeds.
+		if err := s.index.makeWritable(); err != nil {
+			s.logFailure("the index is read-only", err)
+		}
+		return nil
+	}
+	wasRebuilding := op.isRebuilding
+	op.isRebuilding = false
+	if err := s.checkpointer.writeCheckpoint(); err != nil {
+		return err
+	}
+	if s.recovery.IsNew {
+		if err := s.RaiseFormat(s.options.InitialFormat); err != nil {
+			return err
+		}
+	}
+	if wasRebuilding {
+		// The rebuild of an unconverted store has converted it.
+		if err := s.root.writeFormat(s.GetFormat()); err != nil {
+			return err
+		}
+		return s.root.finishRebuild()
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/protocol"
+)
+
+// intervalsPerListing is the number of checkpoint intervals between two listings of the segments.
+const intervalsPerListing = 12
+
+// watchdog detects that the directory, a segment or the index is gone or damaged, and stops the store if it must not continue.
+type watchdog struct {
+	store *Store
+	// failure is the cause of stop.
+	failure atomic.Pointer[error]
+	// failures holds the first cause for Options.OnFailure.
+	failures   chan error
+	damageOnce sync.Once
+	// listingDue requests a search for missing segments.
+	listingDue signal
+}
+
+// stop makes the store refuse every change and leave its files as they are.
+func (w *watchdog) stop(cause error) {
+	if w.failure.CompareAndSwap(nil, &cause) {
+		w.reportFailure(cause)
+	}
+}
+
+// getFailure returns the cause of stop, or nil.
+func (w *watchdog) getFailure() error {
+	if cause := w.failure.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// reportFailure keeps the first cause for Options.OnFailure.
+func (w *watchdog) reportFailure(cause error) {
+	select {
+	case w.failures <- cause:
+	default:
+	}
+}
+
+// forwardFailure is not in s.background, so that the callback can call Close.
+func (w *watchdog) forwardFailure() {
+	select {
+	case cause := <-w.failures:
+		w.store.options.OnFailure(cause)
+	case <-w.store.closing:
+	}
+}
+
+// checkDirectory stops the store if its directory has vanished. Only otherwise is a missing file damage.
+func (w *watchdog) checkDirectory() error {
+	s := w.store
+	if _, err := s.fs.Stat(s.segments.directory); errors.Is(err, fs.ErrNotExist) {
+		w.stop(fmt.Errorf("%w: path=%q was unmounted, renamed or deleted", ErrDirectoryMissing, s.segments.directory))
+	}
+	return w.getFailure()
+}
+
+// handleIndexDamage makes the next Open rebuild the index, unless its checksums are valid.
+func (w *watchdog) handleIndexDamage(cause error) {
+	s := w.store
+	if errors.Is(cause, ErrUnknownFormat) {
+		w.stop(cause)
+	}
+	if w.checkDirectory() != nil {
+		return
+	}
+	w.damageOnce.Do(func() {
+		s.options.Logger.Error("the index is corrupt, and is rebuilt at the next start",
+			"directory", s.options.Directory, "error", errors.Join(cause, s.root.requestRebuild(cause)))
+		w.reportFailure(fmt.Errorf("%w: %w", ErrIndexDamaged, cause))
+	})
+}
+
+// run finds a missing directory or segment without waiting for a read of it.
+func (w *watchdog) run() {
+	s := w.store
+	ticker := time.NewTicker(s.options.CheckpointInterval)
+	defer ticker.Stop()
+	needsMarking := s.GetStats().MissingBytes != 0
+	for tickCount := 1; w.checkDirectory() == nil; tickCount++ {
+		if tickCount%intervalsPerListing == 0 {
+			needsMarking = w.findMissingSegments() || needsMarking
+		}
+		if s.capacity.checkFreeSpace(); needsMarking {
+			err := s.visitFragments("", w.markIfMissing)
+			if needsMarking = err != nil; needsMarking && !s.isClosed.Load() {
+				s.logFailure("cannot mark the fragments of missing segments", err)
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-w.listingDue:
+			tickCount = -1
+		case <-s.closing:
+			return
+		}
+	}
+}
+
+// findMissingSegments reports whether it has added to spaceAccount.missing.
+func (w *watchdog) findMissingSegments() (isFound bool) {
+	s := w.store
+	unlisted := s.segments.cloneIndex()
+	names, err := s.fs.List(s.segments.directory)
+	if err != nil {
+		s.logFailure("cannot list the segments", err)
+		return false
+	}
+	for _, name := range names {
+		if id, isSegment := parseNumberedName(name, segmentSuffix); isSegment {
+			delete(unlisted, id)
+		}
+	}
+	isActiveMissing := false
+	s.mutex.Lock()
+	for id, g := range unlisted {
+		if s.segments.byID[id] == g && !s.space.missing[g] {
+			s.space.noteMissingSegment(g)
+			isFound, isActiveMissing = true, isActiveMissing || g.isActive
+		}
+	}
+	s.mutex.Unlock()
+	if isActiveMissing {
+		if err := s.requestSeal(); err != nil {
+			s.logFailure("cannot seal a missing segment", err)
+		}
+	}
+	return isFound
+}
+
+func (w *watchdog) markIfMissing(item *Item, fragment *protocol.Fragment) error {
+	if w.store.isClosed.Load() {
+		return ErrClosed
+	}
+	isMissing, err := w.hasMissingRecord(fragment.Location)
+	if !isMissing {
+		return err
+	}
+	return w.store.MarkDamaged(item.Key, fragment, fmt.Errorf("%w: a segment is missing or truncated", ErrCorrupt))
+}
+
+func (w *watchdog) hasMissingRecord(location protocol.Location) (bool, error) {
+	s := w.store
+	if !isBlobLocation(location) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.space.isMissing(location), nil
+	}
+	b, err := s.copyBlob(blobID(location.Segment))
+	if b.composition.Length != 0 {
+		// Reads do not need this record, but a rebuild of the index does.
+		b.extents = append(b.extents, extent{location: b.composition})
+	}
+	for _, e := range b.extents {
+		if isMissing, err := w.hasMissingRecord(e.location); isMissing || err != nil {
+			return isMissing, err
+		}
+	}
+	return false, err
+}
