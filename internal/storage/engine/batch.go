@@ -75,7 +75,7 @@ func (b *indexBatch) sortRecords(records []batchRecord, depth int32) {
 
 // buildPebbleBatch returns a copy, because Pebble takes ownership of a large batch and the caller may retry.
 func (b *indexBatch) buildPebbleBatch(db *pebble.DB) *pebble.Batch {
-	const headerBytes, typicalRecordOverheadBytes = 64, 4
+	const headerBytes, typicalRecordOverheadBytes, prefetchedRecordCount = 64, 4, 9
 	b.sortRecords(b.records, 0)
 	batch := db.NewBatchWithSize(headerBytes + len(b.data) + typicalRecordOverheadBytes*len(b.records))
 	// A batch without an index returns no errors.
@@ -83,7 +83,7 @@ func (b *indexBatch) buildPebbleBatch(db *pebble.DB) *pebble.Batch {
 		_ = batch.DeleteRange([]byte{table}, []byte{table + 1}, nil)
 	}
 	for index := range b.records {
-		if ahead := index + 3*prefetchDistance; ahead < len(b.records) {
+		if ahead := index + prefetchedRecordCount; ahead < len(b.records) {
 			r := &b.records[ahead]
 			prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(b.data)))+uintptr(r.offset), uintptr(r.keyLength+max(0, r.valueLength)))
 		}

@@ -55,7 +55,7 @@ func (b *keyBatch) putEntry(e *entry) {
 		b.key = appendStateKey(b.key[:0], after, e.key)
 		b.set(b.key, nil)
 	}
-	b.states.putState(e)
+	e.indexedBytes = b.states.putState(e.key, e.hash, &e.state, &e.summary, storedState{e.indexed, e.indexedBytes})
 	e.indexed = e.summary
 }
 

@@ -33,7 +33,7 @@ func TestRebuildWithoutTheIndexLosesNoChange(t *testing.T) {
 		}
 		image := cloneSynced(fileSystem)
 		for range 1 + round%2 {
-			require.NoError(t, image.RemoveAll(s.index.directory))
+			require.NoError(t, image.RemoveAll(s.index.Directory))
 			rebuilt := openStoppedStore(t, newTestOptions(image))
 			requireRebuiltModel(t, rebuilt, expected)
 			image = cloneSynced(image)
@@ -90,7 +90,7 @@ func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {
 	} {
 		image := cloneSynced(fileSystem)
 		injectDamage(image)
-		require.NoError(t, image.RemoveAll(s.index.directory))
+		require.NoError(t, image.RemoveAll(s.index.Directory))
 		for range 2 {
 			rebuilt := openStoppedStore(t, newManualOptions(image))
 			require.Nil(t, rebuilt.GetRecord("cursor"), name)

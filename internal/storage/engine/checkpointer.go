@@ -27,6 +27,9 @@ const (
 	dueMarginDivisor = 8
 	// minRebuildMemoryBytes is the least such threshold in a rebuild, where a checkpoint frees no segment and adds padding and an index file.
 	minRebuildMemoryBytes = 4 << 20
+	// The copies that compact the state log are in memory until their checkpoint commits, so they end at 1/copyMemoryDivisor of
+	// checkpointer.dueMemoryBytes. The next checkpoint is then due that much earlier, so that compaction still outruns the writes.
+	copyMemoryDivisor = 4
 	// entriesPerLock bounds the time for which a checkpoint delays a change.
 	entriesPerLock = 32
 )
@@ -182,7 +185,7 @@ func (cp *checkpointer) beginCheckpoint() {
 	allowanceBytes := cp.getStateAllowance()
 	s.mutex.Unlock()
 	maxCopiedBytes := min(max(cp.dueMemoryBytes/copyMemoryDivisor, minCompactionBytes), max(s.capacity.getReleasableBytes()/2, 0))
-	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, s.beginTimeSlice()); err != nil {
+	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, new(s.beginTimeSlice()).advance); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
 	s.delayCopies(int64(c.states.copiedBytes))
@@ -192,7 +195,7 @@ func (cp *checkpointer) beginCheckpoint() {
 	s.mutex.Lock()
 	byteCount, entryCount := int(cp.dirty.memoryBytes/costPerBatchByte)+len(cp.dirty.moveRecords), len(cp.dirty.entries)
 	s.mutex.Unlock()
-	c.states.data, c.states.updates = slices.Grow(c.states.data, byteCount), slices.Grow(c.states.updates, entryCount+entryCount/8)
+	c.states.reserveCapacity(byteCount, entryCount+entryCount/8)
 
 	s.committer.applyMutex.Lock()
 	defer s.committer.applyMutex.Unlock()
@@ -251,7 +254,7 @@ func (cp *checkpointer) finishCheckpoint() error {
 	if err := cp.writeCheckpointCopy(checkpointCopy{c.header, c.allNamed}); err != nil {
 		return err
 	}
-	if err := c.states.publish(s.beginTimeSlice()); err != nil {
+	if err := c.states.publish(new(s.beginTimeSlice()).advance); err != nil {
 		s.logFailure("cannot delete a file of the state log", err)
 	}
 	s.measureIndex()

@@ -81,7 +81,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 }
 
 func (c *compaction) newLookahead() lookahead {
-	return lookahead{index: c.store.states, cache: c.store.cache, kind: byte(recordFragment), alignment: 1}
+	return lookahead{index: c.store.states, prefetchCache: c.store.cache.prefetchSlots, kind: byte(recordFragment), alignment: 1}
 }
 
 func (c *compaction) hasLiveRecords(g *segment) bool {

@@ -41,7 +41,7 @@ func (op *opener) copyFormerStates() error {
 	if err := errors.Join(s.fs.RemoveAll(x.log.path), createDirectory(s.fs, x.log.path), s.index.makeWritable()); err != nil {
 		return err
 	}
-	err := s.visitNumericTable(formerTableBootCode, func(code uint64, value *diskformat.Reader) {
+	err := s.index.visitNumericTable(formerTableBootCode, func(code uint64, value *diskformat.Reader) {
 		if uint64(x.log.boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
 			value.Fail("boot_code=%d is out of sequence", code)
 		}
@@ -95,7 +95,7 @@ func (l *stateLoader) flush() error {
 	if err := l.store.index.write(&l.indexBatch); err != nil {
 		return err
 	}
-	err := l.states.publish(timeSlice{})
+	err := l.states.publish(func(int) {})
 	l.indexBatch = indexBatch{}
 	l.states.reset(l.store.states)
 	return err

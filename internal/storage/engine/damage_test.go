@@ -240,7 +240,7 @@ func TestLostIndexIsRebuiltFromSegments(t *testing.T) {
 	require.NoError(t, putRecord(s, "cursor", "1"))
 	position := s.GetPosition()
 	require.NoError(t, s.Close())
-	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
+	require.NoError(t, fileSystem.RemoveAll(s.index.Directory))
 
 	// The small cache forces checkpoints during the rebuild.
 	s = openStore(t, newTestOptions(fileSystem))
@@ -275,7 +275,7 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	require.NoError(t, err)
 	tables := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Largest.UserKey[0] < tableListable })
 	require.Len(t, tables, 1)
-	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
+	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.Directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
 	_, err = s.listItems("", 500)
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.Error(t, <-notifications)
@@ -365,7 +365,7 @@ func TestOpenLogsTheCauseOfAnIndexRebuild(t *testing.T) {
 	s := openStore(t, options)
 	writeVersion(t, s, "key", 1, 1000)
 	require.NoError(t, s.Close())
-	require.NoError(t, options.FS.RemoveAll(s.index.directory))
+	require.NoError(t, options.FS.RemoveAll(s.index.Directory))
 
 	var output strings.Builder
 	options.Logger = slog.New(slog.NewTextHandler(&output, nil))

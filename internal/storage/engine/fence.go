@@ -16,7 +16,7 @@ type fencedFS struct {
 }
 
 func newFencedFS(instance *indexInstance) fencedFS {
-	return fencedFS{errorfs.Wrap(instance.owner.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return fencedFS{errorfs.Wrap(instance.owner.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return instance.getFailure()
 		}

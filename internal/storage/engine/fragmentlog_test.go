@@ -65,6 +65,6 @@ func TestFaultsOfTheFragmentLogAreReported(t *testing.T) {
 	missing := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.Remove(s.segments.getPath(location.Segment))) })
 	require.Empty(t, getState(t, missing, "key2").Fragments)
 
-	rebuilt := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.RemoveAll(s.index.directory)) })
+	rebuilt := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.RemoveAll(s.index.Directory)) })
 	requireVersion(t, rebuilt, "key2", 2, loadedFragmentBytes)
 }

@@ -12,10 +12,11 @@ import (
 	"ecstore/internal/protocol"
 )
 
+// blockBytes aligns the groups of the log and the checkpoints in the state log. A write therefore never rewrites a block that
+// holds acknowledged records, and never makes the kernel read a block of a recycled segment.
+const blockBytes = 4096
+
 const (
-	// blockBytes aligns groups. A commit therefore never rewrites a block that holds acknowledged
-	// records, and never makes the kernel read a block of a recycled segment.
-	blockBytes       = 4096
 	groupHeaderBytes = 40
 	groupMagic       = 0x31474345 // "ECG1"
 	// targetGroupBytes ends a group, which bounds the time that small records wait behind pieces.
@@ -95,7 +96,7 @@ func (r *groupReader) read(offset, length uint32) ([]byte, error) {
 
 // findHeader returns the first valid header at or after offset.
 func (r *groupReader) findHeader(offset uint32) (header groupHeader, isFound bool, err error) {
-	for ; offset < MaxSegmentBytes; offset += blockBytes {
+	for ; offset < maxSegmentBytes; offset += blockBytes {
 		data, err := r.read(offset, groupHeaderBytes)
 		if len(data) < groupHeaderBytes {
 			return groupHeader{}, false, err
@@ -110,7 +111,7 @@ func (r *groupReader) findHeader(offset uint32) (header groupHeader, isFound boo
 // findGroup is findHeader that also finds a group whose header is damaged, by the checksums of its records. The
 // result then has noPredecessor, and ends before the first invalid record. An erased header is that of a failed write.
 func (r *groupReader) findGroup(offset uint32) (header groupHeader, isFound bool, err error) {
-	for ; offset < MaxSegmentBytes; offset += blockBytes {
+	for ; offset < maxSegmentBytes; offset += blockBytes {
 		data, err := r.read(offset, groupHeaderBytes)
 		if len(data) < groupHeaderBytes {
 			return groupHeader{}, false, err

@@ -10,16 +10,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// indexOptions configures an index. Every field is required.
+type indexOptions struct {
+	FS         vfs.FS
+	Directory  string
+	CacheBytes int64
+	Logger     *slog.Logger
+	// OnDamage receives each error that shows the index to be corrupt.
+	OnDamage func(error)
+	// CheckDirectory precedes each write, because Pebble would create a missing directory again.
+	CheckDirectory func() error
+}
+
+// newIndex returns an index that is not yet open.
+func newIndex(options indexOptions) *index { return &index{indexOptions: options} }
+
 // index is the Pebble database that holds the last checkpoint, except for the key states. After a
 // failed write the instance keeps serving reads, and the next write replaces it with a newly opened one.
 type index struct {
-	fs         vfs.FS
-	directory  string
-	cacheBytes int64
-	logger     *slog.Logger
-	onDamage   func(error)
-	// checkDirectory precedes each write, because Pebble would create a missing directory again.
-	checkDirectory func() error
+	indexOptions
 
 	// mutex guards current, which is nil after close. Only the checkpointer replaces it.
 	mutex   sync.RWMutex
@@ -46,7 +55,7 @@ func (x *index) replace(next *indexInstance) {
 	if previous := x.current; previous != nil {
 		x.replaced.Go(func() {
 			previous.close()
-			x.obsolete.removeInstance(x.fs)
+			x.obsolete.removeInstance(x.FS)
 		})
 	}
 	x.current = next
@@ -61,9 +70,12 @@ func (x *index) open(isReadOnly bool) error {
 	return nil
 }
 
+// isReadOnly reports whether the index was opened read-only and has not been made writable since.
+func (x *index) isReadOnly() bool { return x.current.isReadOnly }
+
 // makeWritable replaces a read-only or fenced instance.
 func (x *index) makeWritable() error {
-	if err := x.checkDirectory(); err != nil {
+	if err := x.CheckDirectory(); err != nil {
 		return err
 	}
 	if x.current.isReadOnly {

@@ -11,7 +11,7 @@ import (
 func TestIndexTableOutlivesTheIteratorsOfAFencedInstance(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := openStoppedStore(t, newManualOptions(fileSystem))
-	path := fileSystem.PathJoin(s.index.directory, "000900.sst")
+	path := fileSystem.PathJoin(s.index.Directory, "000900.sst")
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())

@@ -57,7 +57,7 @@ func appendExtents(buffer []byte, extents []extent) []byte {
 }
 
 func readExtents(reader *diskformat.Reader) []extent {
-	extents := make([]extent, reader.ReadCount("extent_count", MaxPieceCount))
+	extents := make([]extent, reader.ReadCount("extent_count", maxExtentCount))
 	var end int64
 	for index := range extents {
 		end += int64(reader.ReadBounded("extent_size", uint64(math.MaxInt64-end)))

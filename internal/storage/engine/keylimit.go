@@ -8,9 +8,10 @@ import (
 	"ecstore/internal/protocol"
 )
 
+// TableBytesPerKey bounds the memory of a growing key table.
+const TableBytesPerKey = tableEntryBytes * 100 / resizedLoadPercent
+
 const (
-	// TableBytesPerKey bounds the memory of a growing key table.
-	TableBytesPerKey = tableEntryBytes * 100 / resizedLoadPercent
 	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it, so that a store at its limit
 	// still accepts tombstones. The keys of multipart uploads, which may overwrite an object, get as much again.
 	keySlackDivisor = 32

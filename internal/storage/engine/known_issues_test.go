@@ -27,13 +27,13 @@ func TestKnownIssueOldIndexDirectoryIsAcceptedAtFormat2(t *testing.T) {
 	s := openStore(t, options)
 	writeVersion(t, s, "key", 1, 1000)
 	require.NoError(t, s.Close())
-	_, err := vfs.Clone(options.FS, backup, s.index.directory, "index")
+	_, err := vfs.Clone(options.FS, backup, s.index.Directory, "index")
 	require.NoError(t, err)
 
 	s = openStoppedStore(t, options)
 	compactAndDeleteSegments(t, s)
-	require.NoError(t, errors.Join(s.Close(), options.FS.RemoveAll(s.index.directory)))
-	_, err = vfs.Clone(backup, options.FS, "index", s.index.directory)
+	require.NoError(t, errors.Join(s.Close(), options.FS.RemoveAll(s.index.Directory)))
+	_, err = vfs.Clone(backup, options.FS, "index", s.index.Directory)
 	require.NoError(t, err)
 
 	damage := openStoppedStore(t, options).GetRecovery().Damage

@@ -9,10 +9,10 @@ import (
 // and of the state log begin alike.
 type lookahead struct {
 	index *stateIndex
-	// cache is nil if the compaction uses only the tables.
-	cache     *keyCache
-	kind      byte
-	alignment int
+	// prefetchCache receives the hash of each key. It is nil if the compaction uses only the tables.
+	prefetchCache func(hash uint64)
+	kind          byte
+	alignment     int
 	// remainingCount records have been prefetched and not yet reached.
 	remainingCount int
 }
@@ -32,8 +32,9 @@ func (l *lookahead) advance(data []byte) {
 			reader := diskformat.NewReader(data[recordHeaderBytes+1 : length])
 			key := buffer.AliasString(reader.ReadBytes(diskformat.MaxKeyLength))
 			hash := l.index.hashKey(key)
-			if l.index.findTable(key).prefetchEntry(getFingerprint(hash)); l.cache != nil {
-				l.cache.prefetchSlots(hash)
+			l.index.findTable(key).prefetchEntry(getFingerprint(hash))
+			if l.prefetchCache != nil {
+				l.prefetchCache(hash)
 			}
 			keyCount++
 		}

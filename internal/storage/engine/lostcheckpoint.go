@@ -25,8 +25,31 @@ func (op *opener) verifyUnlistedCheckpoint(position logPosition) error {
 
 // findUnlistedCheckpoint returns the latest log position, from opened on, of the checkpoint records in tables that
 // the manifest does not list, or nil. The index must be read-only, because Pebble otherwise deletes those tables.
-func (x *index) findUnlistedCheckpoint(opened logPosition) (latest *logPosition, _ error) {
-	names, listErr := x.fs.List(x.directory)
+func findUnlistedCheckpoint(x *index, opened logPosition) (latest *logPosition, _ error) {
+	names, err := x.listUnlistedFiles()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var header checkpointRecord
+		isFound, err := x.readFirstValue(name, tableCheckpoint, header.decode)
+		// Any other error means that a crash has interrupted the write of the table.
+		switch {
+		case errors.Is(err, syscall.EIO):
+			// A torn sector fails every read, and the table may hold a checkpoint. %v hides the errno, so that the index is rebuilt.
+			return nil, fmt.Errorf("read the unlisted table=%q: %v", name, err)
+		case isDiskFailure(err):
+			return nil, err
+		case err == nil && isFound && !opened.isAfter(header.position.logPosition):
+			opened, latest = header.position.logPosition, &header.position.logPosition
+		}
+	}
+	return latest, nil
+}
+
+// listUnlistedFiles returns the names of the table files that the manifest does not list.
+func (x *index) listUnlistedFiles() ([]string, error) {
+	names, listErr := x.FS.List(x.Directory)
 	levels, err := x.current.db.SSTables()
 	if err = errors.Join(listErr, err); err != nil {
 		return nil, err
@@ -35,53 +58,38 @@ func (x *index) findUnlistedCheckpoint(opened logPosition) (latest *logPosition,
 	for _, table := range slices.Concat(levels...) {
 		isListed[table.BackingSSTNum.String()+indexTableSuffix] = true
 	}
-	for _, name := range names {
-		if isListed[name] || !strings.HasSuffix(name, indexTableSuffix) {
-			continue
-		}
-		// Any other error means that a crash has interrupted the write of the table.
-		if header, err := x.readTableCheckpoint(name); errors.Is(err, syscall.EIO) {
-			// A torn sector fails every read, and the table may hold a checkpoint. %v hides the errno, so that the index is rebuilt.
-			return nil, fmt.Errorf("read the unlisted table=%q: %v", name, err)
-		} else if isDiskFailure(err) {
-			return nil, err
-		} else if err == nil && header != nil && !opened.isAfter(header.position.logPosition) {
-			opened, latest = header.position.logPosition, &header.position.logPosition
-		}
-	}
-	return latest, nil
+	return slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !strings.HasSuffix(name, indexTableSuffix) }), nil
 }
 
-// readTableCheckpoint returns the newest checkpoint record in the table file name, or nil.
-func (x *index) readTableCheckpoint(name string) (*checkpointRecord, error) {
-	file, err := x.fs.Open(x.fs.PathJoin(x.directory, name))
+// readFirstValue calls decode with the newest value of the first key of table in the table file name, if it has one.
+func (x *index) readFirstValue(name string, table byte, decode func(value []byte) error) (isFound bool, _ error) {
+	file, err := x.FS.Open(x.FS.PathJoin(x.Directory, name))
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return false, errors.Join(err, file.Close())
 	}
 	options := x.current.buildOptions()
 	options.EnsureDefaults()
 	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
 	if err != nil {
-		return nil, errors.Join(err, readable.Close())
+		return false, errors.Join(err, readable.Close())
 	}
 	defer reader.Close()
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, []byte{tableCheckpoint + 1}, sstable.AssertNoBlobHandles)
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, []byte{table + 1}, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	defer iterator.Close()
-	entry := iterator.SeekGE([]byte{tableCheckpoint}, 0)
+	entry := iterator.SeekGE([]byte{table}, 0)
 	if entry == nil {
-		return nil, iterator.Error()
+		return false, iterator.Error()
 	}
 	value, _, err := entry.Value(nil)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	header := new(checkpointRecord)
-	return header, header.decode(value)
+	return true, decode(value)
 }

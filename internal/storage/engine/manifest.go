@@ -23,11 +23,11 @@ const (
 // verifyManifest fails if the manifest has an invalid chunk that no interrupted write explains. Pebble takes any invalid
 // chunk for the end, and would open an earlier checkpoint, in which the segments that compaction has since written are free.
 func (x *index) verifyManifest() error {
-	name, err := atomicfs.ReadMarker(x.fs, x.directory, "manifest")
+	name, err := atomicfs.ReadMarker(x.FS, x.Directory, "manifest")
 	if name == "" || err != nil {
 		return err
 	}
-	content, _, err := directory{x.fs, x.directory}.readFile(name)
+	content, _, err := directory{x.FS, x.Directory}.readFile(name)
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ import (
 )
 
 func readManifest(t *testing.T, s *Store) (name, content string) {
-	name, markerErr := atomicfs.ReadMarker(s.fs, s.index.directory, "manifest")
-	content, _, err := directory{s.fs, s.index.directory}.readFile(name)
+	name, markerErr := atomicfs.ReadMarker(s.fs, s.index.Directory, "manifest")
+	content, _, err := directory{s.fs, s.index.Directory}.readFile(name)
 	require.NoError(t, errors.Join(markerErr, err))
 	return name, content
 }
@@ -33,7 +33,7 @@ func TestCorruptManifestIsDistinguishedFromATornOne(t *testing.T) {
 	name, content := readManifest(t, s)
 	require.Greater(t, len(content), len(earlier))
 	verifyContent := func(content string) error {
-		require.NoError(t, directory{s.fs, s.index.directory}.writeFile(name, content))
+		require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(name, content))
 		return s.index.verifyManifest()
 	}
 	require.NoError(t, verifyContent(earlier+strings.Repeat("\x00", len(content)-len(earlier))))
@@ -88,7 +88,7 @@ func TestTruncatedManifestLosesNoFragment(t *testing.T) {
 				require.NoError(t, s.Close())
 				laterName, _ := readManifest(t, s)
 				require.Equal(t, manifestName, laterName)
-				require.NoError(t, directory{s.fs, s.index.directory}.writeFile(manifestName, earlier))
+				require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(manifestName, earlier))
 
 				s = openStoppedStore(t, options)
 				requireVersion(t, s, "key", 1, 1000)
@@ -110,7 +110,7 @@ func TestReadErrorInAnUnlistedTableRebuildsTheIndex(t *testing.T) {
 		s := openStore(t, options)
 		writeVersion(t, s, "key", 1, 1000)
 		require.NoError(t, s.Close())
-		require.NoError(t, directory{s.fs, s.index.directory}.writeFile(tableName, strings.Repeat("x", 4096)))
+		require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(tableName, strings.Repeat("x", 4096)))
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableName) {
 				return syscall.EIO
@@ -141,8 +141,8 @@ func TestIndexThatIsOlderThanTheStateLogIsRebuilt(t *testing.T) {
 	landed := getState(t, s, "landed")
 	require.NoError(t, s.Close())
 	for _, prefix := range []string{"earlier", "later"} {
-		require.NoError(t, backup.RemoveAll(s.index.directory))
-		_, err := vfs.Clone(fileSystem, backup, s.index.directory, s.index.directory)
+		require.NoError(t, backup.RemoveAll(s.index.Directory))
+		_, err := vfs.Clone(fileSystem, backup, s.index.Directory, s.index.Directory)
 		require.NoError(t, err)
 		s = openStoppedStore(t, newManualOptions(fileSystem))
 		for number := range keysPerStateFile {
@@ -150,8 +150,8 @@ func TestIndexThatIsOlderThanTheStateLogIsRebuilt(t *testing.T) {
 		}
 		require.NoError(t, s.Close())
 	}
-	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
-	_, err := vfs.Clone(backup, fileSystem, s.index.directory, s.index.directory)
+	require.NoError(t, fileSystem.RemoveAll(s.index.Directory))
+	_, err := vfs.Clone(backup, fileSystem, s.index.Directory, s.index.Directory)
 	require.NoError(t, err)
 	s = openStoppedStore(t, newManualOptions(fileSystem))
 	require.ErrorContains(t, s.GetRecovery().Damage, "older than")

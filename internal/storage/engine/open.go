@@ -135,8 +135,9 @@ func isDiskFailure(err error) bool {
 	return errors.As(err, new(injectedError)) || (errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist))
 }
 
-func (s *Store) visitNumericTable(table byte, visit func(id uint64, value *diskformat.Reader)) error {
-	return s.index.visitTable(table, func(key, value []byte) error {
+// visitNumericTable is visitTable for a table whose keys come from formatNumericKey.
+func (x *index) visitNumericTable(table byte, visit func(id uint64, value *diskformat.Reader)) error {
+	return x.visitTable(table, func(key, value []byte) error {
 		reader := diskformat.NewReader(value)
 		if len(key) != 8 {
 			reader.Fail("key_length=%d", len(key))

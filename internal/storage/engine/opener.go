@@ -45,11 +45,11 @@ func (op *opener) prepareDirectories() error {
 		}
 	}
 	if s.recovery.IsNew || beginsRebuild {
-		if err := errors.Join(s.fs.RemoveAll(s.index.directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
+		if err := errors.Join(s.fs.RemoveAll(s.index.Directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
 			return err
 		}
 	}
-	for _, path := range []string{s.index.directory, s.states.log.path, s.segments.directory} {
+	for _, path := range []string{s.index.Directory, s.states.log.path, s.segments.directory} {
 		if err := createDirectory(s.fs, path); err != nil {
 			return err
 		}
@@ -87,8 +87,8 @@ func (op *opener) loadState() error {
 		return errors.New("it has no checkpoint record")
 	}
 	var unlisted *logPosition
-	if s.index.current.isReadOnly {
-		if unlisted, err = s.index.findUnlistedCheckpoint(s.applied.logPosition); err != nil {
+	if s.index.isReadOnly() {
+		if unlisted, err = findUnlistedCheckpoint(s.index, s.applied.logPosition); err != nil {
 			return err
 		}
 	}
@@ -119,7 +119,7 @@ func (op *opener) loadState() error {
 func (op *opener) loadSegments() error {
 	s := op.store
 	liveBytes := make(map[uint64]int64)
-	if err := s.visitNumericTable(tableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
+	if err := s.index.visitNumericTable(tableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.segments.directory)
@@ -162,14 +162,14 @@ func (op *opener) loadTables() error {
 	s := op.store
 	return errors.Join(
 		op.loadUsage(),
-		s.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
+		s.index.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)
 			for filter, count := range p.keyCounts {
 				s.keyCounts[filter] += count
 			}
 		}),
-		s.visitNumericTable(tableRelease, func(id uint64, value *diskformat.Reader) {
+		s.index.visitNumericTable(tableRelease, func(id uint64, value *diskformat.Reader) {
 			s.releases[blobID(id)] = release{count: value.ReadUvarint()}
 		}),
 		s.index.visitTable(tableNamed, func(name, value []byte) error {

@@ -19,13 +19,13 @@ const (
 	// MaxPieceBytes bounds Upload.Data.
 	MaxPieceBytes = 2 << 20
 	// MaxPieceCount bounds the pieces of one fragment.
-	MaxPieceCount = 1 << 21
+	MaxPieceCount = maxExtentCount
 	// MaxSourceCount bounds Upload.Sources.
 	MaxSourceCount = 10_000
 	// MaxRecordBytes bounds the value of a named record.
 	MaxRecordBytes = 1 << 20
 	// MaxSegmentBytes bounds Options.SegmentBytes.
-	MaxSegmentBytes = 1 << 30
+	MaxSegmentBytes = maxSegmentBytes
 
 	minCacheBytes = 16 << 10
 )

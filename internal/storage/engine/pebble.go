@@ -59,7 +59,7 @@ func openIndexInstance(owner *index, isReadOnly bool) (_ *indexInstance, err err
 	// A compaction that outlived a failed pebble.Open would use freed resources, so none starts before Done.
 	instance.scheduler.isRunning.Store(true)
 	owner.obsolete.addInstance()
-	if instance.db, err = pebble.Open(owner.directory, instance.buildOptions()); err != nil {
+	if instance.db, err = pebble.Open(owner.Directory, instance.buildOptions()); err != nil {
 		owner.obsolete.cancelInstance()
 		// Pebble has no sentinel error for a database of a newer version.
 		if strings.Contains(err.Error(), "format major version") {
@@ -85,7 +85,7 @@ func (i *indexInstance) buildOptions() *pebble.Options {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ReadOnly:                    i.isReadOnly,
 		DisableWAL:                  true,
-		CacheSize:                   i.owner.cacheBytes,
+		CacheSize:                   i.owner.CacheBytes,
 		MemTableSize:                memtableBytes,
 		MaxManifestFileSize:         1 << 20,
 		MaxOpenFiles:                4096,
@@ -164,7 +164,7 @@ func (i *indexInstance) waitForCompactions() error {
 func (i *indexInstance) close() {
 	i.users.Wait()
 	if err := i.db.Close(); err != nil && i.getFailure() == nil {
-		i.owner.logger.Warn("cannot close the index", "error", err)
+		i.owner.Logger.Warn("cannot close the index", "error", err)
 	}
 	i.fence(ErrClosed)
 }
@@ -186,7 +186,7 @@ func (i *indexInstance) reportDamage(err error) bool {
 	if isDiskFailure(err) || i.getFailure() != nil && errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
-	i.owner.onDamage(err)
+	i.owner.OnDamage(err)
 	return true
 }
 
@@ -203,7 +203,7 @@ func (i *indexInstance) Infof(string, ...any) {}
 // Errorf implements pebble.Logger.
 func (i *indexInstance) Errorf(format string, arguments ...any) {
 	if i.getFailure() == nil {
-		i.owner.logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+		i.owner.Logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
 	}
 }
 

@@ -38,6 +38,10 @@ const (
 	// recordHeaderBytes holds the checksum and the length of a record.
 	recordHeaderBytes = 8
 	maxRecordBytes    = 4 << 20
+	// maxExtentCount bounds the extents of a blob.
+	maxExtentCount = 1 << 21
+	// maxSegmentBytes bounds the offsets in a segment.
+	maxSegmentBytes = 1 << 30
 )
 
 // The flags of a fragment or piece record. The values are part of the format.

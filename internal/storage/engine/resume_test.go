@@ -89,14 +89,14 @@ func TestInterruptedRebuildKeepsItsMarkersWithoutItsIndex(t *testing.T) {
 	s := writeStateFiles(t, fileSystem, format.Version3)
 	images := recordResumableImages(t, fileSystem)
 	middle := images[1]
-	require.NoError(t, middle.RemoveAll(s.index.directory))
+	require.NoError(t, middle.RemoveAll(s.index.Directory))
 	for index, image := range append([]*vfs.MemFS{images[0], images[2]}, recordResumableImages(t, middle)...) {
 		switch index % 3 {
 		case 0:
-			require.NoError(t, image.RemoveAll(s.index.directory))
+			require.NoError(t, image.RemoveAll(s.index.Directory))
 		case 1:
-			require.NoError(t, createDirectory(image, s.index.directory))
-			require.NoError(t, directory{image, s.index.directory}.writeFile("marker.manifest.999999.MANIFEST-999999", ""))
+			require.NoError(t, createDirectory(image, s.index.Directory))
+			require.NoError(t, directory{image, s.index.Directory}.writeFile("marker.manifest.999999.MANIFEST-999999", ""))
 		}
 		recovery := requireRebuiltKeys(t, image)
 		require.False(t, recovery.MayLackMarkers, "index=%d: %v", index, recovery.Damage)
@@ -108,7 +108,7 @@ func TestInterruptedRebuildReportsTheLossOfItsStateLog(t *testing.T) {
 	s := writeStateFiles(t, fileSystem, format.Version3)
 	images := recordResumableImages(t, fileSystem)
 	image := images[0]
-	require.NoError(t, errors.Join(image.RemoveAll(s.index.directory), image.RemoveAll(s.states.log.path)))
+	require.NoError(t, errors.Join(image.RemoveAll(s.index.Directory), image.RemoveAll(s.states.log.path)))
 	require.True(t, openStoppedStore(t, newManualOptions(image)).GetRecovery().MayLackMarkers)
 }
 

@@ -52,7 +52,8 @@ func (s *Store) runSnapshotWriter() {
 			continue
 		}
 		if err := s.writeSnapshot(x.getCommitted().end); err != nil && s.watchdog.getFailure() == nil {
-			if _ = s.fs.Remove(x.log.getPath(temporarySnapshotFileName)); !s.isClosed.Load() {
+			x.discardSnapshot()
+			if !s.isClosed.Load() {
 				s.logFailure("cannot write a snapshot of the tables", err)
 			}
 		}
@@ -76,13 +77,10 @@ func (cp *checkpointer) waitForNextCheckpoint() bool {
 }
 
 func (s *Store) writeSnapshot(position int64) error {
-	x := s.states
-	file, err := s.fs.Create(x.log.getPath(temporarySnapshotFileName), vfs.WriteCategoryUnspecified)
+	byteCount, err := s.states.writeTemporarySnapshot(position, func(file vfs.File, data []byte, offset int64) error {
+		return s.writeSlowly(file, data, offset, position)
+	})
 	if err != nil {
-		return err
-	}
-	byteCount, err := s.writeTables(file, position)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	// The copy may have fragment moves that only the next checkpoint commits.
@@ -95,17 +93,39 @@ func (s *Store) writeSnapshot(position int64) error {
 			return ErrClosed
 		}
 	}
-	if err := s.fs.Rename(x.log.getPath(temporarySnapshotFileName), x.log.getPath(snapshotFileName)); err != nil {
+	return s.states.commitSnapshot(position, byteCount)
+}
+
+// chunkWriter writes and syncs a part of a snapshot. It may pause, and an error ends the snapshot.
+type chunkWriter func(file vfs.File, data []byte, offset int64) error
+
+// writeTemporarySnapshot copies the tables to a file that commitSnapshot or discardSnapshot must then take.
+// position is the end of the state log before the copy.
+func (x *stateIndex) writeTemporarySnapshot(position int64, writeChunk chunkWriter) (byteCount int64, _ error) {
+	file, err := x.log.fs.Create(x.log.getPath(temporarySnapshotFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err = x.writeTables(file, position, writeChunk)
+	return byteCount, errors.Join(err, file.Close())
+}
+
+// commitSnapshot makes the next start use the temporary snapshot.
+func (x *stateIndex) commitSnapshot(position, byteCount int64) error {
+	if err := x.log.fs.Rename(x.log.getPath(temporarySnapshotFileName), x.log.getPath(snapshotFileName)); err != nil {
 		return err
 	}
 	x.snapshotPosition = position
 	x.snapshotBytes.Store(byteCount)
-	return syncDirectory(s.fs, x.log.path)
+	return syncDirectory(x.log.fs, x.log.path)
 }
 
+// discardSnapshot leaves a temporary snapshot that it cannot delete to the next start.
+func (x *stateIndex) discardSnapshot() { _ = x.log.fs.Remove(x.log.getPath(temporarySnapshotFileName)) }
+
 // writeTables syncs after every few tables, so that no commit waits for the writeback of all of them.
-func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ error) {
-	x, checksum := s.states, uint32(0)
+func (x *stateIndex) writeTables(file vfs.File, position int64, writeChunk chunkWriter) (byteCount int64, _ error) {
+	checksum := uint32(0)
 	data := appendNative(nil, snapshotHeader{snapshotMagic, int64(len(x.tables)), x.seed, x.digestKey, position})
 	for index, t := range x.listTables() {
 		x.publishMutex.RLock()
@@ -114,11 +134,8 @@ func (s *Store) writeTables(file vfs.File, position int64) (byteCount int64, _ e
 		data = append(appendNative(appendNative(data, header), t.partitions), getSlotBytes(t.slots)...)
 		t.mutex.RUnlock()
 		x.publishMutex.RUnlock()
-		if s.isClosed.Load() {
-			return 0, ErrClosed
-		}
 		if len(data) >= targetGroupBytes {
-			if err := s.writeSlowly(file, data, byteCount, position); err != nil {
+			if err := writeChunk(file, data, byteCount); err != nil {
 				return 0, err
 			}
 			checksum, byteCount, data = crc32.Update(checksum, castagnoli, data), byteCount+int64(len(data)), data[:0]
@@ -137,6 +154,9 @@ func (s *Store) writeSlowly(file vfs.File, data []byte, offset, position int64) 
 	tableBytes := s.counters.tableBytes.Load()
 	maxGrowthBytes := max(s.options.snapshotLogBytes, tableBytes/2) / 8
 	for chunk := range slices.Chunk(data, targetGroupBytes) {
+		if s.isClosed.Load() {
+			return ErrClosed
+		}
 		start := s.getUptime()
 		if err := writeAndSync(file, chunk, offset, stateChunkBytes); err != nil {
 			return err

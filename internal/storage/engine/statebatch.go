@@ -15,9 +15,6 @@ const (
 	// previous one. That outruns the writes even if every record that it reads is live.
 	minCompactionBytes = 8 << 20
 	compactionFactor   = 2 * (stateGarbageDivisor + 1)
-	// Its copies are in memory until it commits, so they end at 1/copyMemoryDivisor of checkpointer.dueMemoryBytes.
-	// The next checkpoint is then due that much earlier, so that compaction still outruns the writes.
-	copyMemoryDivisor = 4
 )
 
 // stateBatch is what one checkpoint appends to the state log, and then changes in the tables.
@@ -52,24 +49,29 @@ func (b *stateBatch) reset(index *stateIndex) {
 	*b = stateBatch{index: index, next: index.committed, data: b.data[:0], updates: b.updates[:0], readMemory: b.readMemory}
 }
 
-// putState adds the current state of e, which replaces e.indexed, and updates e.indexedBytes.
-func (b *stateBatch) putState(e *entry) {
-	r := stateRecord{kind: stateRecordRemoval, key: e.key}
-	if e.indexed.exists() {
-		r.replaced = e.indexed.sequence
-	} else if !e.summary.exists() {
-		return
+// putState adds the state of key, whose hash is hash, in place of previous. It returns the storedState.liveBytes of the new record.
+func (b *stateBatch) putState(key string, hash uint64, state *protocol.KeyState, summary *keySummary, previous storedState) (liveBytes int32) {
+	r := stateRecord{kind: stateRecordRemoval, key: key}
+	if previous.summary.exists() {
+		r.replaced = previous.summary.sequence
+	} else if !summary.exists() {
+		return 0
 	}
-	update := tableUpdate{b.index.findTable(e.key), tableEntry{fingerprint: getFingerprint(e.hash)}, r.replaced, e.summary.partition}
-	b.next.liveBytes -= int64(e.indexedBytes)
-	if e.indexedBytes = 0; e.summary.exists() {
-		b.value = appendKeyState(b.value[:0], b.index.log.boots, &e.state, &e.summary)
-		update.entry = b.index.newTableEntry(e.hash, e.key, &e.state, &e.summary)
+	update := tableUpdate{b.index.findTable(key), tableEntry{fingerprint: getFingerprint(hash)}, r.replaced, summary.partition}
+	if summary.exists() {
+		b.value = appendKeyState(b.value[:0], b.index.log.boots, state, summary)
+		update.entry = b.index.newTableEntry(hash, key, state, summary)
 		r.kind, r.fragment, r.value = stateRecordPut, update.entry.fragment, b.value
-		e.indexedBytes = r.getLiveBytes()
-		b.next.liveBytes += int64(e.indexedBytes)
+		liveBytes = r.getLiveBytes()
 	}
+	b.next.liveBytes += int64(liveBytes - previous.liveBytes)
 	b.addRecord(&r, &update)
+	return liveBytes
+}
+
+// reserveCapacity makes the next byteCount bytes and updateCount updates fit without an allocation.
+func (b *stateBatch) reserveCapacity(byteCount, updateCount int) {
+	b.data, b.updates = slices.Grow(b.data, byteCount), slices.Grow(b.updates, updateCount)
 }
 
 func (b *stateBatch) addRecord(r *stateRecord, update *tableUpdate) {
@@ -102,8 +104,8 @@ func (cp *checkpointer) getStateAllowance() (byteCount int64) {
 
 // copyOldestRecords resets b, and fills it with the live ones among the oldest records. It must
 // precede the start of the checkpoint, because a copy includes the fragment moves made so far.
-// After an error the batch is valid, with the copies up to there.
-func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes, maxCopiedBytes int64, slice timeSlice) error {
+// After an error the batch is valid, with the copies up to there. advance is called after each record, and may pause.
+func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes, maxCopiedBytes int64, advance func(stepCount int)) error {
 	limit := min(x.committed.end, x.committed.start+minCompactionBytes+compactionFactor*int64(len(b.data)-b.copiedBytes))
 	b.reset(x)
 	// Growing by appends would allocate five times as much within a second.
@@ -133,7 +135,7 @@ func (b *stateBatch) copyOldestRecords(x *stateIndex, allowanceBytes, maxCopiedB
 			}
 		}
 		b.next.start, b.copiedBytes, b.copyCount, b.readMemory = reader.position, len(b.data), len(b.updates), reader.memory
-		slice.advance(1)
+		advance(1)
 	}
 	return nil
 }
@@ -175,7 +177,8 @@ func (b *stateBatch) write() error {
 }
 
 // publish applies a committed batch to the tables. An error concerns only the removal of old files.
-func (b *stateBatch) publish(slice timeSlice) error {
+// advance is called after each update, and may pause.
+func (b *stateBatch) publish(advance func(stepCount int)) error {
 	const lookahead = 8
 	x := b.index
 	x.publishMutex.Lock()
@@ -193,7 +196,7 @@ func (b *stateBatch) publish(slice timeSlice) error {
 			u.table.putEntry(&u.entry, u.replaced)
 			x.addPartition(u.table, u.partition)
 		}
-		slice.advance(1)
+		advance(1)
 	}
 	x.committed = b.next
 	x.publishMutex.Unlock()

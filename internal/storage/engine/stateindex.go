@@ -38,14 +38,15 @@ type stateIndex struct {
 	snapshotBytes    atomic.Int64
 }
 
-func newStateIndex(options *Options, root directory) *stateIndex {
+// newStateIndex returns an empty index whose log is in d. segmentBytes scales the files of the log on a small disk.
+func newStateIndex(d directory, partitionCount int, segmentBytes int64) *stateIndex {
 	x := &stateIndex{
 		seed:            [2]uint64{rand.Uint64(), rand.Uint64()},
 		digestKey:       protocol.DigestKey{rand.Uint64(), rand.Uint64()},
-		tables:          make([]atomic.Pointer[keyTable], options.PartitionCount),
+		tables:          make([]atomic.Pointer[keyTable], partitionCount),
 		partitionTables: make(map[protocol.PartitionID][]*keyTable),
 	}
-	x.log.initialize(directory{root.fs, root.getPath(stateDirectoryName)}, min(options.SegmentBytes/4, minStateFileBytes))
+	x.log.initialize(d, min(segmentBytes/4, minStateFileBytes))
 	return x
 }
 

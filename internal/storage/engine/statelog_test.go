@@ -135,7 +135,7 @@ func TestRebuildRecoversMarkersFromTheStateLog(t *testing.T) {
 	require.NoError(t, s.Apply("forgotten", testPartition, &protocol.Mutation{Kind: protocol.MutationForget, State: newDelete(1).State}, nil))
 	require.NoError(t, s.Close())
 	compactAllSegments(t, options, func() {})
-	require.NoError(t, fileSystem.RemoveAll(s.index.directory))
+	require.NoError(t, fileSystem.RemoveAll(s.index.Directory))
 
 	s = openStore(t, options)
 	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
@@ -277,7 +277,7 @@ func TestCopyFlagAndCopyBytesSurviveRecovery(t *testing.T) {
 	replayed := cloneSynced(fileSystem)
 	require.NoError(t, s.Close())
 	rebuilt := cloneSynced(fileSystem)
-	require.NoError(t, rebuilt.RemoveAll(s.index.directory))
+	require.NoError(t, rebuilt.RemoveAll(s.index.Directory))
 	for _, disk := range []vfs.FS{replayed, fileSystem, rebuilt} {
 		s := openStore(t, newManualOptions(disk))
 		require.True(t, getState(t, s, "key").Fragments[0].HasCopy)

@@ -85,7 +85,7 @@ func newStore(options Options, root directory) *Store {
 	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		cache: newKeyCache(entryBytes), states: newStateIndex(&options, root),
+		cache: newKeyCache(entryBytes), states: newStateIndex(directory{root.fs, root.getPath(stateDirectoryName)}, options.PartitionCount, options.SegmentBytes),
 		segments: segmentTable{
 			fs: options.FS, directory: root.getPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
@@ -109,11 +109,10 @@ func newStore(options Options, root directory) *Store {
 	s.committer.initialize(s)
 	s.checkpointer.initialize(s, entryBytes*5/8)
 	s.capacity.initialize(s)
-	s.index = &index{
-		fs: options.FS, directory: root.getPath(indexDirectoryName),
-		cacheBytes: indexCacheBytes / heapFactor, logger: options.Logger,
-		onDamage: s.watchdog.handleIndexDamage, checkDirectory: s.watchdog.checkDirectory,
-	}
+	s.index = newIndex(indexOptions{
+		FS: options.FS, Directory: root.getPath(indexDirectoryName), CacheBytes: indexCacheBytes / heapFactor, Logger: options.Logger,
+		OnDamage: s.watchdog.handleIndexDamage, CheckDirectory: s.watchdog.checkDirectory,
+	})
 	s.monitor = s.states.log.monitor
 	s.lastBlobID.Store(rand.Uint64())
 	return s
