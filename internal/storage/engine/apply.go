@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // applyOperation applies a prepared operation whose record is durable, in a commit and in a replay
@@ -14,29 +16,29 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	defer s.mutex.Unlock()
 	switch {
 	case o.isCorrupt && !s.opener.admitCorruptRecord(o):
-	case s.salvagesOnlyFragments() && (o.kind == recordNamed || o.kind == recordPurge):
-	case s.salvagesOnlyFragments() && o.kind == recordMutation:
+	case s.salvagesOnlyFragments() && (o.Kind == logrecord.KindNamed || o.Kind == logrecord.KindPurge):
+	case s.salvagesOnlyFragments() && o.Kind == logrecord.KindMutation:
 		s.opener.applyToFragments(o)
-	case o.kind == recordMutation:
-		s.applyMutation(o.entry, o.partition, &o.mutation, now)
-	case o.kind == recordFragment:
+	case o.Kind == logrecord.KindMutation:
+		s.applyMutation(o.entry, o.Partition, &o.Mutation, now)
+	case o.Kind == logrecord.KindFragment:
 		// The original of a moved fragment is usually gone when the index is rebuilt.
-		if !o.isMove() || (!s.moveFragment(o, now) && s.isRebuilding()) {
+		if !o.IsMove() || (!s.moveFragment(o, now) && s.isRebuilding()) {
 			s.space.addLiveRecord(o.location)
-			s.landFragment(o, o.location, int64(len(o.data)), now)
+			s.landFragment(o, o.location, int64(len(o.Data)), now)
 		}
-	case o.belongsToBlob() && s.isRebuilding():
+	case o.BelongsToBlob() && s.isRebuilding():
 		s.opener.salvageRecord(o)
-	case o.belongsToBlob() && o.isMove():
+	case o.BelongsToBlob() && o.IsMove():
 		s.moveBlobRecord(o)
-	case o.kind == recordPiece:
+	case o.Kind == logrecord.KindPiece:
 		o.err = s.appendPiece(o, now)
-	case o.kind == recordComposition:
+	case o.Kind == logrecord.KindComposition:
 		o.err = s.composeBlob(o, now)
-	case o.kind == recordPurge:
+	case o.Kind == logrecord.KindPurge:
 		s.purgeKey(o.entry, now)
-	case o.kind == recordNamed:
-		s.setNamedRecord(o.key, o.data)
+	case o.Kind == logrecord.KindNamed:
+		s.setNamedRecord(o.Key, o.Data)
 	}
 	if o.entry == nil || o.err != nil || o.completion == nil {
 		return nil
@@ -72,7 +74,7 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 	e.compactFragments()
 	e.addresses.update(&e.state.State)
 	s.sequence++
-	e.summary = summarizeState(&e.state, partition, s.sequence)
+	e.summary = statelog.SummarizeState(&e.state, partition, s.sequence)
 	growth := e.updateCost()
 	// A reader finds each fragment either in the state or in the retired table.
 	if len(retired) != 0 && !s.isReplaying() {
@@ -83,16 +85,16 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 	for index := range retired {
 		s.counters.retiredBytes.Add(max(retired[index].Size, int64(retired[index].Location.Length)))
 		s.copyBytes -= getCopyBytes(&retired[index])
-		if location := retired[index].Location; isBlobLocation(location) {
-			s.scheduleRelease(blobID(location.Segment), now+s.options.GracePeriod)
+		if location := retired[index].Location; logrecord.IsBlobLocation(location) {
+			s.scheduleRelease(logrecord.BlobID(location.Segment), now+s.options.GracePeriod)
 		} else {
 			s.space.keepReadable(location, now+s.options.GracePeriod)
 			s.space.removeLiveRecord(location)
 		}
 	}
 	s.retiredBuffer = retired
-	if marker := e.state.State.Marker; before.exists() && before.partition != partition {
-		s.replaceUsage(before.partition, e.key, previousMarker, nil)
+	if marker := e.state.State.Marker; before.Exists() && before.Partition != partition {
+		s.replaceUsage(before.Partition, e.key, previousMarker, nil)
 		s.replaceUsage(partition, e.key, nil, marker)
 	} else if marker != previousMarker {
 		s.replaceUsage(partition, e.key, previousMarker, marker)
@@ -110,17 +112,17 @@ func getCopyBytes(fragment *protocol.Fragment) int64 {
 }
 
 func (s *Store) landFragment(o *operation, location protocol.Location, size int64, now time.Duration) {
-	o.mutation.Fragment.Location, o.mutation.Fragment.Size = location, size
-	s.applyMutation(o.entry, o.partition, &o.mutation, now)
+	o.Mutation.Fragment.Location, o.Mutation.Fragment.Size = location, size
+	s.applyMutation(o.entry, o.Partition, &o.Mutation, now)
 }
 
 // moveFragment points the fragment at its copy, and reports whether it is live. A move is not a
 // change of the key, and gets no sequence number.
 func (s *Store) moveFragment(o *operation, now time.Duration) bool {
 	e := o.entry
-	index := findSameFragment(e.state.Fragments, &o.mutation.Fragment)
+	index := findSameFragment(e.state.Fragments, &o.Mutation.Fragment)
 	if index < 0 || !s.isOriginal(e.state.Fragments[index].Location, o) {
-		if expiry := s.retired.move(o.key, o.mutation.Fragment.Version, o.movedFrom, o.location); expiry > now {
+		if expiry := s.retired.move(o.Key, o.Mutation.Fragment.Version, o.MovedFrom, o.location); expiry > now {
 			s.space.keepReadable(o.location, expiry)
 		}
 		return false
@@ -138,7 +140,7 @@ func (s *Store) moveFragment(o *operation, now time.Duration) bool {
 // isOriginal reports whether move replaces the record at location. The replay of a damaged log may
 // have missed the moves in between.
 func (s *Store) isOriginal(location protocol.Location, move *operation) bool {
-	return location == move.movedFrom || s.isReplaying() && s.space.isMissing(location)
+	return location == move.MovedFrom || s.isReplaying() && s.space.isMissing(location)
 }
 
 func findSameFragment(fragments []protocol.Fragment, fragment *protocol.Fragment) int {
@@ -161,6 +163,6 @@ func (s *Store) purgeKey(e *entry, now time.Duration) {
 		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: consensus})
 	}
 	for index := range mutations {
-		s.applyMutation(e, e.summary.partition, &mutations[index], now)
+		s.applyMutation(e, e.summary.Partition, &mutations[index], now)
 	}
 }

@@ -9,34 +9,19 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
 )
-
-// blobID identifies a blob. IDs count up from a random value in each boot.
-type blobID uint64
-
-// extent is one piece of a blob, or one child of a composed blob.
-type extent struct {
-	// end is the offset in the blob after the extent.
-	end      int64
-	location protocol.Location
-}
-
-func (e *extent) getBlobID() blobID { return blobID(e.location.Segment) }
-
-// A Location with a length is a log record. One without is a blob, whose ID is in Segment.
-func isBlobLocation(location protocol.Location) bool { return location.Length == 0 }
-
-func (id blobID) getLocation() protocol.Location { return protocol.Location{Segment: uint64(id)} }
 
 // blob holds the bytes of a fragment that arrived in pieces, is a part, or is composed of parts. It
 // has its own index record, so that its extents stay out of the key record and can outlive the key.
 // It is in memory while pinned or dirty, and guarded by Store.mutex.
 type blob struct {
-	id blobID
+	id logrecord.BlobID
 	// referenceCount counts the upload or the fragment, and the compositions. At 0 the blob is deleted.
 	referenceCount uint64
 	isFinished     bool
-	extents        []extent
+	extents        []logrecord.Extent
 	// composition is the live record of a composed blob, from format 2 on.
 	composition protocol.Location
 
@@ -49,18 +34,18 @@ type blob struct {
 func (b *blob) getSize() int64 { return b.getStart(len(b.extents)) }
 
 func (b *blob) isComposed() bool {
-	return slices.ContainsFunc(b.extents, func(e extent) bool { return isBlobLocation(e.location) })
+	return slices.ContainsFunc(b.extents, func(e logrecord.Extent) bool { return logrecord.IsBlobLocation(e.Location) })
 }
 
 // appendGap extends b to end with bytes whose record is lost.
 func (b *blob) appendGap(end int64) {
 	if b.getSize() < end {
-		b.extents = append(b.extents, extent{end, missingLocation})
+		b.extents = append(b.extents, logrecord.Extent{End: end, Location: missingLocation})
 	}
 }
 
 func (b *blob) hasGap() bool {
-	return slices.ContainsFunc(b.extents, func(e extent) bool { return e.location == missingLocation })
+	return slices.ContainsFunc(b.extents, func(e logrecord.Extent) bool { return e.Location == missingLocation })
 }
 
 // getStart returns the offset of the extent with the given index.
@@ -68,12 +53,12 @@ func (b *blob) getStart(index int) int64 {
 	if index == 0 {
 		return 0
 	}
-	return b.extents[index-1].end
+	return b.extents[index-1].End
 }
 
 // findExtent returns the index of the extent that contains offset, or len(b.extents).
 func (b *blob) findExtent(offset int64) int {
-	return sort.Search(len(b.extents), func(index int) bool { return b.extents[index].end > offset })
+	return sort.Search(len(b.extents), func(index int) bool { return b.extents[index].End > offset })
 }
 
 // release is a deferred decrement of the reference count of a blob. Deferring it implements the
@@ -89,17 +74,17 @@ func (r release) isDue(now, uploadTime time.Duration) bool {
 	return r.due <= now || r.isUpload && r.due <= uploadTime
 }
 
-func (s *Store) newBlobID() blobID { return blobID(s.lastBlobID.Add(1)) }
+func (s *Store) newBlobID() logrecord.BlobID { return logrecord.BlobID(s.lastBlobID.Add(1)) }
 
 // pinBlob loads a blob and prevents its deletion. See loadEntry for why the index value is current.
-func (s *Store) pinBlob(id blobID) (*blob, error) {
+func (s *Store) pinBlob(id logrecord.BlobID) (*blob, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	b := s.blobs[id]
 	for b == nil {
 		durable := s.checkpointer.getDurableGeneration()
 		s.mutex.Unlock()
-		loaded, err := s.index.getBlob(id)
+		loaded, err := getBlob(s.index, id)
 		s.mutex.Lock()
 		if err != nil {
 			return nil, err
@@ -141,7 +126,7 @@ func (cp *checkpointer) markBlobDirty(b *blob) {
 	}
 }
 
-func (s *Store) setRelease(id blobID, r release) {
+func (s *Store) setRelease(id logrecord.BlobID, r release) {
 	if s.releases[id] = r; r.count == 0 {
 		delete(s.releases, id)
 	}
@@ -149,65 +134,65 @@ func (s *Store) setRelease(id blobID, r release) {
 	s.checkpointer.scheduleCheckpoint()
 }
 
-func (s *Store) scheduleRelease(id blobID, due time.Duration) {
+func (s *Store) scheduleRelease(id logrecord.BlobID, due time.Duration) {
 	pending := s.releases[id]
 	s.setRelease(id, release{count: pending.count + 1, due: max(pending.due, due)})
 }
 
 // appendPiece keeps a release pending for an unfinished blob, which frees it if the upload stops.
 func (s *Store) appendPiece(o *operation, now time.Duration) error {
-	b, mayFollowGap := s.blobs[o.blobID], s.isReplaying() && s.recovery.Damage != nil
-	if b == nil && (o.pieceOffset == 0 || mayFollowGap) {
-		b = &blob{id: o.blobID, referenceCount: 1}
+	b, mayFollowGap := s.blobs[o.BlobID], s.isReplaying() && s.recovery.Damage != nil
+	if b == nil && (o.PieceOffset == 0 || mayFollowGap) {
+		b = &blob{id: o.BlobID, referenceCount: 1}
 	}
 	if mayFollowGap && !b.isFinished {
-		b.appendGap(o.pieceOffset)
+		b.appendGap(o.PieceOffset)
 	}
-	if b == nil || b.referenceCount == 0 || b.isFinished || b.getSize() != o.pieceOffset {
-		return fmt.Errorf("%w: piece_offset=%d does not follow the stored pieces", ErrMissingPiece, o.pieceOffset)
+	if b == nil || b.referenceCount == 0 || b.isFinished || b.getSize() != o.PieceOffset {
+		return fmt.Errorf("%w: piece_offset=%d does not follow the stored pieces", ErrMissingPiece, o.PieceOffset)
 	}
 	if len(b.extents) == MaxPieceCount {
 		return fmt.Errorf("%w: piece_count exceeds limit=%d", ErrInvalid, MaxPieceCount)
 	}
-	if len(o.data) != 0 {
-		b.extents = append(b.extents, extent{o.pieceOffset + int64(len(o.data)), o.location})
+	if len(o.Data) != 0 {
+		b.extents = append(b.extents, logrecord.Extent{End: o.PieceOffset + int64(len(o.Data)), Location: o.location})
 		s.space.addLiveRecord(o.location)
 	}
 	b.hasCorruptPiece = b.hasCorruptPiece || o.isCorrupt
 	s.checkpointer.markBlobDirty(b)
 	switch {
-	case o.hasMore && s.isReplaying():
+	case o.HasMore && s.isReplaying():
 		s.setRelease(b.id, release{count: 1})
-	case o.hasMore:
+	case o.HasMore:
 		s.setRelease(b.id, release{count: 1, due: now + s.options.UploadTimeout, isUpload: true})
 	default:
-		if o.pieceOffset != 0 || s.releases[b.id].count != 0 {
+		if o.PieceOffset != 0 || s.releases[b.id].count != 0 {
 			s.setRelease(b.id, release{})
 		}
-		b.isFinished, o.mutation.Fragment.IsDamaged = true, b.hasCorruptPiece || b.hasGap()
-		s.uploads.finish(&o.record)
-		s.landFragment(o, b.id.getLocation(), b.getSize(), now)
+		b.isFinished, o.Mutation.Fragment.IsDamaged = true, b.hasCorruptPiece || b.hasGap()
+		s.uploads.finish(&o.Record)
+		s.landFragment(o, b.id.GetLocation(), b.getSize(), now)
 	}
 	return nil
 }
 
 // findRecord returns where b keeps the location of the piece or composition r, or nil.
-func (b *blob) findRecord(r *record) *protocol.Location {
-	if r.kind == recordComposition {
+func (b *blob) findRecord(r *logrecord.Record) *protocol.Location {
+	if r.Kind == logrecord.KindComposition {
 		return &b.composition
 	}
-	if index := b.findExtent(r.pieceOffset); index < len(b.extents) {
-		return &b.extents[index].location
+	if index := b.findExtent(r.PieceOffset); index < len(b.extents) {
+		return &b.extents[index].Location
 	}
 	return nil
 }
 
 func (s *Store) moveBlobRecord(o *operation) {
-	b := s.blobs[o.blobID]
+	b := s.blobs[o.BlobID]
 	if b == nil || b.referenceCount == 0 {
 		return
 	}
-	if location := b.findRecord(&o.record); location != nil && (*location == protocol.Location{} || s.isOriginal(*location, o)) {
+	if location := b.findRecord(&o.Record); location != nil && (*location == protocol.Location{} || s.isOriginal(*location, o)) {
 		s.space.addLiveRecord(o.location)
 		s.space.removeLiveRecord(*location)
 		*location = o.location
@@ -234,11 +219,11 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 		child.referenceCount++
 		s.checkpointer.markBlobDirty(child)
 	}
-	b := &blob{id: o.blobID, referenceCount: 1, isFinished: true, extents: o.children}
+	b := &blob{id: o.BlobID, referenceCount: 1, isFinished: true, extents: o.Children}
 	s.keepCompositionRecord(b, o.location)
 	s.checkpointer.markBlobDirty(b)
-	o.mutation.IsLink = true
-	s.landFragment(o, b.id.getLocation(), b.getSize(), now)
+	o.Mutation.IsLink = true
+	s.landFragment(o, b.id.GetLocation(), b.getSize(), now)
 	return nil
 }
 
@@ -251,11 +236,11 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 		return
 	}
 	for _, e := range b.extents {
-		if isBlobLocation(e.location) {
-			s.scheduleRelease(e.getBlobID(), now)
+		if logrecord.IsBlobLocation(e.Location) {
+			s.scheduleRelease(e.GetBlobID(), now)
 		} else {
 			// The grace period has already passed, and no reader has the blob pinned.
-			s.space.removeLiveRecord(e.location)
+			s.space.removeLiveRecord(e.Location)
 		}
 	}
 	s.space.removeLiveRecord(b.composition)
@@ -266,7 +251,7 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 // record, because a checkpoint holds either the pending release or its effect.
 func (s *Store) releaseBlobs(now time.Duration) bool {
 	uploadTime := s.getUploadTime(now)
-	var due []blobID
+	var due []logrecord.BlobID
 	s.mutex.Lock()
 	for id, pending := range s.releases {
 		if pending.isDue(now, uploadTime) {
@@ -287,7 +272,7 @@ func (s *Store) releaseBlobs(now time.Duration) bool {
 	return len(s.releases) != 0
 }
 
-func (s *Store) releaseBlob(id blobID, now, uploadTime time.Duration) error {
+func (s *Store) releaseBlob(id logrecord.BlobID, now, uploadTime time.Duration) error {
 	b, err := s.pinBlob(id)
 	if err == nil {
 		defer s.unpinBlob(b)
@@ -302,4 +287,11 @@ func (s *Store) releaseBlob(id blobID, now, uploadTime time.Duration) error {
 		s.applyRelease(b, now)
 	}
 	return err
+}
+
+// getBlob returns a blob without references if there is none.
+func getBlob(x *indexdb.Index, id logrecord.BlobID) (*blob, error) {
+	b := &blob{id: id}
+	_, err := x.Get(indexdb.FormatNumericKey(indexdb.TableBlob, uint64(id)), func(value []byte) error { return decodeBlob(value, b) })
+	return b, err
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // bulkGroupLength is the number of objects in one log group of BulkLoad.
@@ -54,9 +56,9 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 		key := source.GetKey(index)
 		object, o := source.GetObject(index, key), newOperation(0)
 		fragment := protocol.Fragment{Version: object.State.ID.Version.ID, Index: object.Home, Size: int64(len(object.Data))}
-		o.record = record{kind: recordFragment, key: key, partition: object.Partition, data: object.Data}
-		o.mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
-		o.encoded, operations = o.encode(o.encoded), append(operations, o)
+		o.Record = logrecord.Record{Kind: logrecord.KindFragment, Key: key, Partition: object.Partition, Data: object.Data}
+		o.Mutation = protocol.Mutation{Kind: protocol.MutationLand, Fragment: fragment, State: object.State}
+		o.encoded, operations = o.Encode(o.encoded), append(operations, o)
 	}
 	if err := s.committer.appendGroup(nil, operations); err != nil {
 		return err
@@ -64,21 +66,21 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 	for _, o := range operations {
 		s.sequence++
 		s.space.addLiveRecord(o.location)
-		land := &o.mutation
+		land := &o.Mutation
 		land.Fragment.Location = o.location
 		var state protocol.KeyState
 		state.Apply(land, nil)
 		state.Apply(&protocol.Mutation{Kind: protocol.MutationCommit, State: land.State}, nil)
 		state.Apply(&protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: land.State.ID, Complete: true, Home: land.Fragment.Index}, nil)
-		summary, p := summarizeState(&state, o.partition, s.sequence), s.getPartition(o.partition)
+		summary, p := statelog.SummarizeState(&state, o.Partition, s.sequence), s.getPartition(o.Partition)
 		s.countKey(p, &summary, 1)
 		p.lastSequence = s.sequence
-		if err := loader.addState(o.key, &state, summary); err != nil {
+		if err := loader.addState(o.Key, &state, summary); err != nil {
 			return err
 		}
 		s.releaseOperation(o)
 	}
-	if s.advancePosition(logPosition{s.committer.log.active.id, s.committer.log.offset}); int64(s.committer.log.offset) >= s.options.SegmentBytes {
+	if s.advancePosition(logrecord.Position{Segment: s.committer.log.active.id, Offset: s.committer.log.offset}); int64(s.committer.log.offset) >= s.options.SegmentBytes {
 		s.sealSegment(&s.committer.log)
 	}
 	return nil

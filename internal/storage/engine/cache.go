@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
@@ -17,26 +18,6 @@ const (
 	heapFactor     = 2
 	inlineKeyBytes = 64
 )
-
-// keySummary is what the scans and the counters need to know about a state.
-type keySummary struct {
-	sequence  Sequence
-	partition protocol.PartitionID
-	// matches is indexed by Filter, and all false for an absent key.
-	matches    [filterCount]bool
-	isListable bool
-}
-
-func (k *keySummary) exists() bool { return k.matches[FilterAll] }
-
-func summarizeState(state *protocol.KeyState, partition protocol.PartitionID, sequence Sequence) keySummary {
-	return keySummary{
-		sequence:   sequence,
-		partition:  partition,
-		matches:    [filterCount]bool{!state.IsEmpty(), state.NeedsRepair(), state.IsReclaimable(), state.Consensus != nil},
-		isListable: state.IsListed(),
-	}
-}
 
 // entry is the cached state of one key, which may be absent.
 type entry struct {
@@ -53,7 +34,7 @@ type entry struct {
 
 	// state and summary change under both Store.mutex and shard.mutex, so either permits reading.
 	state   protocol.KeyState
-	summary keySummary
+	summary statelog.Summary
 
 	// Guarded by shard.mutex.
 	cost         int64
@@ -61,7 +42,7 @@ type entry struct {
 
 	// Guarded by Store.mutex.
 	// indexed and indexedBytes describe the state in the state log, or in the checkpoint that is being written.
-	indexed      keySummary
+	indexed      statelog.Summary
 	indexedBytes int32
 	// generation is that of the latest change, and capturedGeneration that of indexed.
 	generation, capturedGeneration generation
@@ -154,9 +135,9 @@ func newKeyCache(byteCount int64) *keyCache {
 }
 
 // addEntry copies key and the fragments of state. It requires shard.mutex.
-func (c *keyCache) addEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, stored storedState) *entry {
+func (c *keyCache) addEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, stored statelog.StoredState) *entry {
 	c.evict(shard)
-	e := &entry{hash: hash, shard: shard, summary: stored.summary, indexed: stored.summary, indexedBytes: stored.liveBytes}
+	e := &entry{hash: hash, shard: shard, summary: stored.Summary, indexed: stored.Summary, indexedBytes: stored.LiveBytes}
 	e.key, e.state.Fragments = buffer.AliasString(append(e.inlineKey[:0], key...)), e.inlineFragments[:0]
 	copyKeyState(&e.state, state)
 	e.updateCost()

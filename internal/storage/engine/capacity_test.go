@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 	"ecstore/internal/testutil/faultfs"
 )
 
@@ -126,7 +127,7 @@ func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 func TestLargeEntriesOfTheCatalogLeaveTheReserveOfUpdates(t *testing.T) {
 	for _, key := range []string{object.FormatLogKey(1), object.LogSnapshotKey} {
 		o := new(operation)
-		o.kind, o.key, o.encoded = recordFragment, key, make([]byte, 6000)
+		o.Kind, o.Key, o.encoded = logrecord.KindFragment, key, make([]byte, 6000)
 		require.Less(t, o.getSpaceClass(), classUpdate)
 		o.encoded = o.encoded[:300]
 		require.Equal(t, classRequired, o.getSpaceClass())
@@ -135,12 +136,12 @@ func TestLargeEntriesOfTheCatalogLeaveTheReserveOfUpdates(t *testing.T) {
 
 func TestOnlyReservationOfDeletionUsesReleaseSpace(t *testing.T) {
 	existing := new(entry)
-	existing.summary.matches[FilterAll] = true
+	existing.summary.Matches[FilterAll] = true
 	for isDeletion, expected := range map[bool]spaceClass{false: classUpdate, true: classRelease} {
 		request := protocol.Request{Kind: protocol.RequestReserve, IsDeletion: isDeletion}
 		request.Consensus = &protocol.Consensus{Reserved: protocol.Reservation{Write: newDelete(1).State.ID}}
 		o := &operation{entry: existing}
-		o.kind, o.mutation = recordMutation, request.GetMutation(nil, protocol.Instant{})
+		o.Kind, o.Mutation = logrecord.KindMutation, request.GetMutation(nil, protocol.Instant{})
 		require.Equal(t, expected, o.getSpaceClass(), "is_deletion=%t", isDeletion)
 	}
 }
@@ -288,7 +289,7 @@ func TestIndexOfAFullDiskIsRebuilt(t *testing.T) {
 			break
 		}
 	}
-	require.NoError(t, errors.Join(d.Close(), d.root.requestRebuild(ErrCorrupt)))
+	require.NoError(t, errors.Join(d.Close(), requestRebuild(d.root, ErrCorrupt)))
 	d.openStore()
 	require.Error(t, d.GetRecovery().Damage)
 	require.Len(t, getState(t, d.Store, "key1").State.Values[protocol.RegisterTags], 8000)

@@ -1,6 +1,11 @@
 package engine
 
-import "ecstore/internal/base/codec"
+import (
+	"ecstore/internal/base/codec"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
+)
 
 // generation numbers the checkpoints of one boot, from 1.
 type generation uint64
@@ -13,7 +18,7 @@ type dirtySet struct {
 	usage      []*usageCounter
 	segments   []*segment
 	blobs      []*blob
-	releases   map[blobID]struct{}
+	releases   map[logrecord.BlobID]struct{}
 	named      map[string]struct{}
 	unindexed  *unindexedKeys
 	// moveRecords holds the state records of the fragments that compaction has moved in the tables.
@@ -39,8 +44,8 @@ type checkpoint struct {
 
 // keyBatch collects changed keys: their states for the state log, and their order for the index.
 type keyBatch struct {
-	indexBatch
-	states *stateBatch
+	indexdb.Batch
+	states *statelog.Batch
 	key    []byte
 }
 
@@ -48,14 +53,14 @@ type keyBatch struct {
 func (b *keyBatch) putEntry(e *entry) {
 	before, after := getStateTable(&e.indexed), getStateTable(&e.summary)
 	if before != after && before != 0 {
-		b.key = appendStateKey(b.key[:0], before, e.key)
-		b.put(b.key, nil)
+		b.key = indexdb.AppendKey(b.key[:0], before, e.key)
+		b.Put(b.key, nil)
 	}
 	if before != after && after != 0 {
-		b.key = appendStateKey(b.key[:0], after, e.key)
-		b.set(b.key, nil)
+		b.key = indexdb.AppendKey(b.key[:0], after, e.key)
+		b.Set(b.key, nil)
 	}
-	e.indexedBytes = b.states.putState(e.key, e.hash, &e.state, &e.summary, storedState{e.indexed, e.indexedBytes})
+	e.indexedBytes = b.states.PutState(e.key, e.hash, &e.state, &e.summary, statelog.StoredState{Summary: e.indexed, LiveBytes: e.indexedBytes})
 	e.indexed = e.summary
 }
 
@@ -63,5 +68,5 @@ func (c *checkpoint) putCount(table byte, id, count uint64) {
 	if c.value = c.value[:0]; count != 0 {
 		c.value = codec.AppendUvarint(c.value, count)
 	}
-	c.put(formatNumericKey(table, id), c.value)
+	c.Put(indexdb.FormatNumericKey(table, id), c.value)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +10,8 @@ import (
 	"ecstore/internal/base/codec"
 	"ecstore/internal/base/format"
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const checkpointCopyFileName = "CHECKPOINT"
@@ -36,9 +37,9 @@ func (cp *checkpointer) writeCheckpointCopy(c checkpointCopy) error {
 	// After a crash, the state log of this rebuild may be the only one.
 	if s.isRebuilding() {
 		if s.recovery.MayLackMarkers {
-			return s.states.log.removeCheckpointCopy()
+			return removeCheckpointCopy(s.states.Log.Directory)
 		}
-		if !c.header.position.isAfter(s.opener.salvagedPosition.logPosition) {
+		if !c.header.position.IsAfter(s.opener.salvagedPosition.Position) {
 			c.header.position = *s.opener.salvagedPosition
 		}
 	}
@@ -47,44 +48,40 @@ func (cp *checkpointer) writeCheckpointCopy(c checkpointCopy) error {
 	for name, value := range c.named {
 		data = codec.AppendString(codec.AppendString(data, name), string(value))
 	}
-	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[crc32.Size:], castagnoli))
-	err := s.states.log.writeFile(checkpointCopyFileName, string(data))
+	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[crc32.Size:], diskio.Castagnoli))
+	err := s.states.Log.WriteFile(checkpointCopyFileName, string(data))
 	if err == nil {
 		return nil
 	}
 	s.logFailure("cannot write the copy of the checkpoint record", err)
-	return s.states.log.removeCheckpointCopy()
-}
-
-func (p logPosition) isAfter(other logPosition) bool {
-	return cmp.Or(cmp.Compare(p.segment, other.segment), cmp.Compare(p.offset, other.offset)) > 0
+	return removeCheckpointCopy(s.states.Log.Directory)
 }
 
 // hasNewerCheckpointCopy reports whether the index, whose checkpoint record is header, has lost a committed checkpoint.
 func (op *opener) hasNewerCheckpointCopy(header *checkpointRecord) bool {
-	c, err := op.store.states.log.readCheckpointCopy()
+	c, err := readCheckpointCopy(&op.store.states.Log)
 	if err != nil || header.states == nil {
 		return false
 	}
-	return c.header.states.start > header.states.start || c.header.states.end > header.states.end ||
-		!op.isRebuilding && c.header.position.isAfter(header.position.logPosition)
+	return c.header.states.Start > header.states.Start || c.header.states.End > header.states.End ||
+		!op.isRebuilding && c.header.position.IsAfter(header.position.Position)
 }
 
-func (d directory) removeCheckpointCopy() error {
-	if err := d.removeFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
+func removeCheckpointCopy(d diskio.Directory) error {
+	if err := d.RemoveFile(checkpointCopyFileName); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-func (l *stateLog) readCheckpointCopy() (*checkpointCopy, error) {
-	content, _, err := l.readFile(checkpointCopyFileName)
+func readCheckpointCopy(l *statelog.Log) (*checkpointCopy, error) {
+	content, _, err := l.ReadFile(checkpointCopyFileName)
 	if err != nil {
 		return nil, err
 	}
 	data := []byte(content)
-	if len(data) <= crc32.Size || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[crc32.Size:], castagnoli) {
-		return nil, fmt.Errorf("%w: path=%q is missing or fails its checksum", ErrCorrupt, l.getPath(checkpointCopyFileName))
+	if len(data) <= crc32.Size || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[crc32.Size:], diskio.Castagnoli) {
+		return nil, fmt.Errorf("%w: path=%q is missing or fails its checksum", ErrCorrupt, l.GetPath(checkpointCopyFileName))
 	}
 	c, reader := &checkpointCopy{named: make(map[string][]byte)}, diskformat.NewReader(data[crc32.Size:])
 	if err := c.header.decode(reader.ReadBytes(len(data))); err != nil {
@@ -94,5 +91,5 @@ func (l *stateLog) readCheckpointCopy() (*checkpointCopy, error) {
 		name := string(reader.ReadBytes(diskformat.MaxKeyLength))
 		c.named[name] = reader.ReadBytes(MaxRecordBytes)
 	}
-	return c, finishDecoding(&reader, "copy of the checkpoint record")
+	return c, diskio.FinishDecoding(&reader, "copy of the checkpoint record")
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // TestRebuildWithoutTheIndexLosesNoChange rebuilds crash images in which compaction has removed parts of the log.
@@ -78,12 +80,12 @@ func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {
 	for number := range uint64(4) {
 		writeVersion(t, s, fmt.Sprint("tail", number), number+2, 100<<10)
 	}
-	statePath, copyPath := s.states.log.getFilePath(0), s.states.log.getPath(checkpointCopyFileName)
+	statePath, copyPath := s.states.Log.GetFilePath(0), s.states.Log.GetPath(checkpointCopyFileName)
 	tailPath := s.segments.getPath(getState(t, s, "tail1").Fragments[0].Location.Segment)
 	for name, injectDamage := range map[string]func(vfs.FS){
 		"corrupt state record": func(image vfs.FS) { flipBit(t, image, statePath, 30, 0) },
 		"missing state file":   func(image vfs.FS) { require.NoError(t, image.Remove(statePath)) },
-		"corrupt dictionary":   func(image vfs.FS) { flipBit(t, image, s.states.log.getPath(dictionaryFileName), 5, 0) },
+		"corrupt dictionary":   func(image vfs.FS) { flipBit(t, image, s.states.Log.GetPath(statelog.DictionaryFileName), 5, 0) },
 		"corrupt copy":         func(image vfs.FS) { flipBit(t, image, copyPath, 10, 0) },
 		"missing copy":         func(image vfs.FS) { require.NoError(t, image.Remove(copyPath)) },
 		"missing tail segment": func(image vfs.FS) { require.NoError(t, image.Remove(tailPath)) },
@@ -94,7 +96,7 @@ func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {
 		for range 2 {
 			rebuilt := openStoppedStore(t, newManualOptions(image))
 			require.Nil(t, rebuilt.GetRecord("cursor"), name)
-			require.NoError(t, errors.Join(rebuilt.Close(), rebuilt.root.requestRebuild(ErrCorrupt)))
+			require.NoError(t, errors.Join(rebuilt.Close(), requestRebuild(rebuilt.root, ErrCorrupt)))
 		}
 	}
 }
@@ -110,7 +112,7 @@ func TestCheckpointCopyNeedsFormat3AndIsRemovedAfterAFailedWrite(t *testing.T) {
 	options.InitialFormat = format.Version2
 	s := openStore(t, options)
 	hasCopy := func() bool {
-		_, err := s.states.log.readCheckpointCopy()
+		_, err := readCheckpointCopy(&s.states.Log)
 		return err == nil
 	}
 	require.False(t, hasCopy())
@@ -126,7 +128,7 @@ func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
 	random, fileSystem := rand.New(rand.NewPCG(6, 6)), vfs.NewCrashableMem()
 	s, expected := openStore(t, newTestOptions(fileSystem)), newModel()
 	var clock uint64
-	for stepIndex := 0; stepIndex < 400 || len(s.states.log.getFiles()) < 2; stepIndex++ {
+	for stepIndex := 0; stepIndex < 400 || len(s.states.Log.GetFiles()) < 2; stepIndex++ {
 		if s.isClosed.Load() {
 			s = openStore(t, newManualOptions(fileSystem))
 		}
@@ -138,24 +140,24 @@ func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
 			require.NoError(t, s.Close())
 		}
 	}
-	require.NoError(t, s.root.requestRebuild(ErrCorrupt))
+	require.NoError(t, requestRebuild(s.root, ErrCorrupt))
 	fullDisk, recorder := vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30}, &crashRecorder{random: random}
 	fileSystem.TestingSetDiskUsage(fullDisk)
 	// A crash image omits a removed file only after a sync of its directory.
 	syncingRemovals := errorfs.Wrap(recorder.wrap(fileSystem), errorfs.InjectorFunc(func(errorfs.Op) error {
-		_ = syncDirectory(fileSystem, s.root.getPath(salvagedStateDirectoryName))
-		return syncDirectory(fileSystem, testDirectory)
+		_ = diskio.SyncDirectory(fileSystem, s.root.GetPath(salvagedStateDirectoryName))
+		return diskio.SyncDirectory(fileSystem, testDirectory)
 	}))
 	require.NoError(t, openStoppedStore(t, newManualOptions(syncingRemovals)).Close())
 	hasResumed := false
 	for _, image := range recorder.acknowledge() {
 		image.fileSystem.TestingSetDiskUsage(fullDisk)
-		if _, err := image.fileSystem.Stat(s.root.getPath(rebuildFileName)); err != nil {
+		if _, err := image.fileSystem.Stat(s.root.GetPath(rebuildFileName)); err != nil {
 			continue
 		}
 		rebuilt := openStoppedStore(t, newManualOptions(image.fileSystem))
 		requireRebuiltModel(t, rebuilt, expected)
-		hasResumed = hasResumed || rebuilt.opener.rebuildProgress != 0
+		hasResumed = hasResumed || rebuilt.GetRecovery().HasResumedRebuild
 		require.NoError(t, rebuilt.Close())
 	}
 	require.True(t, hasResumed, "no crash point followed the removal of a state file")
@@ -171,7 +173,7 @@ func TestSalvagedCheckpointDoesNotLowerTheSequence(t *testing.T) {
 	s.sequence += 1000
 	resumedSequence := s.sequence
 	resumed := opener{store: s}
-	resumed.salvageCheckpoint(&s.states.log, 0)
+	resumed.salvageCheckpoint(&s.states.Log, 0)
 	require.NotNil(t, resumed.salvagedPosition)
 	require.Equal(t, resumedSequence, s.sequence)
 }
@@ -179,9 +181,9 @@ func TestSalvagedCheckpointDoesNotLowerTheSequence(t *testing.T) {
 func TestRebuildOfASmallFullDiskWritesFewCheckpoints(t *testing.T) {
 	d := newSmallDisk(t)
 	d.fill()
-	require.NoError(t, errors.Join(d.Close(), d.root.requestRebuild(ErrCorrupt)))
+	require.NoError(t, errors.Join(d.Close(), requestRebuild(d.root, ErrCorrupt)))
 	options := d.options
 	options.Boot = 0
 	// One checkpoint frees each replaced state file, and one ends the rebuild.
-	require.LessOrEqual(t, int(openStoppedStore(t, options).checkpointer.getDurableGeneration()), len(d.states.log.getFiles())+1)
+	require.LessOrEqual(t, int(openStoppedStore(t, options).checkpointer.getDurableGeneration()), len(d.states.Log.GetFiles())+1)
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"ecstore/internal/base/prefetch"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
@@ -40,7 +43,7 @@ type checkpointer struct {
 	// dueMemoryBytes of dirty state start a checkpoint early, on average.
 	dueMemoryBytes int64
 	// stateBatch belongs to the goroutine that writes a checkpoint.
-	stateBatch stateBatch
+	stateBatch statelog.Batch
 
 	// Store.mutex guards dirty and unfinished.
 	dirty dirtySet
@@ -66,7 +69,7 @@ func (cp *checkpointer) getDurableGeneration() generation {
 
 func (cp *checkpointer) newDirtySet(g generation) dirtySet {
 	return dirtySet{
-		generation: g, unindexed: new(unindexedKeys), releases: make(map[blobID]struct{}), named: make(map[string]struct{}),
+		generation: g, unindexed: new(unindexedKeys), releases: make(map[logrecord.BlobID]struct{}), named: make(map[string]struct{}),
 		dueMemoryBytes: cp.dueMemoryBytes*3/4 + rand.Int64N(cp.dueMemoryBytes/2),
 		dueLogBytes:    checkpointLogBytes - rand.Int64N(checkpointLogBytes*2/3),
 	}
@@ -184,18 +187,18 @@ func (cp *checkpointer) beginCheckpoint() {
 	s.mutex.Lock()
 	allowanceBytes := cp.getStateAllowance()
 	s.mutex.Unlock()
-	maxCopiedBytes := min(max(cp.dueMemoryBytes/copyMemoryDivisor, minCompactionBytes), max(s.capacity.getReleasableBytes()/2, 0))
-	if err := c.states.copyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, new(s.beginTimeSlice()).advance); err != nil {
+	maxCopiedBytes := min(max(cp.dueMemoryBytes/copyMemoryDivisor, statelog.MinCompactionBytes), max(s.capacity.getReleasableBytes()/2, 0))
+	if err := c.states.CopyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, new(s.beginTimeSlice()).advance); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
-	s.delayCopies(int64(c.states.copiedBytes))
+	s.delayCopies(int64(c.states.CopiedBytes))
 	// The batch is allocated in advance, because growing it would copy it under Store.mutex. A state
 	// takes about an eighth of the cost of an entry.
 	const costPerBatchByte = 8
 	s.mutex.Lock()
 	byteCount, entryCount := int(cp.dirty.memoryBytes/costPerBatchByte)+len(cp.dirty.moveRecords), len(cp.dirty.entries)
 	s.mutex.Unlock()
-	c.states.reserveCapacity(byteCount, entryCount+entryCount/8)
+	c.states.ReserveCapacity(byteCount, entryCount+entryCount/8)
 
 	s.committer.applyMutex.Lock()
 	defer s.committer.applyMutex.Unlock()
@@ -203,36 +206,36 @@ func (cp *checkpointer) beginCheckpoint() {
 	defer s.mutex.Unlock()
 	c.dirtySet, cp.dirty, cp.unfinished = cp.dirty, cp.newDirtySet(cp.dirty.generation+1), c
 	cp.updateCheckpointBytes()
-	if c.states.isCopyLimited {
+	if c.states.IsCopyLimited {
 		cp.dirty.dueMemoryBytes /= copyMemoryDivisor
 	}
 	cp.isBacklogged.Store(false)
 	cp.scheduled.clear()
 	cp.due.clear()
 
-	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.next, s.copyBytes}
+	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.Next, s.copyBytes}
 	c.allNamed = maps.Clone(s.named)
 	// The moves precede the states, because a key is not moved in the table once it has changed.
-	c.states.data = append(c.states.data, c.moveRecords...)
+	c.states.Data = append(c.states.Data, c.moveRecords...)
 	for _, p := range c.partitions {
 		c.value = appendPartition(c.value[:0], p)
-		c.put(formatNumericKey(tablePartition, uint64(p.id)), c.value)
+		c.Put(indexdb.FormatNumericKey(indexdb.TablePartition, uint64(p.id)), c.value)
 	}
-	c.putUsage(c.usage)
+	putUsage(&c.keyBatch.Batch, c.usage)
 	for _, g := range c.segments {
-		c.putCount(tableSegment, g.id, uint64(g.liveBytes))
+		c.putCount(indexdb.TableSegment, g.id, uint64(g.liveBytes))
 	}
 	for _, b := range c.blobs {
 		if c.value = c.value[:0]; b.referenceCount != 0 {
 			c.value = appendBlob(c.value, b)
 		}
-		c.put(formatNumericKey(tableBlob, uint64(b.id)), c.value)
+		c.Put(indexdb.FormatNumericKey(indexdb.TableBlob, uint64(b.id)), c.value)
 	}
 	for id := range c.releases {
-		c.putCount(tableRelease, uint64(id), s.releases[id].count)
+		c.putCount(indexdb.TableRelease, uint64(id), s.releases[id].count)
 	}
 	for name := range c.named {
-		c.put(appendStateKey(nil, tableNamed, name), s.named[name])
+		c.Put(indexdb.AppendKey(nil, indexdb.TableNamed, name), s.named[name])
 	}
 }
 
@@ -243,18 +246,18 @@ func (cp *checkpointer) finishCheckpoint() error {
 	if err := s.watchdog.checkDirectory(); err != nil {
 		return err
 	}
-	if err := c.states.write(); err != nil {
+	if err := c.states.Write(); err != nil {
 		return fmt.Errorf("append to the state log: %w", err)
 	}
-	c.put([]byte{tableCheckpoint}, c.header.encode())
-	s.index.setBusy(c.isDue)
-	if err := s.index.write(&c.indexBatch); err != nil {
+	c.Put([]byte{indexdb.TableCheckpoint}, c.header.encode())
+	s.index.SetBusy(c.isDue)
+	if err := s.index.Write(&c.Batch); err != nil {
 		return err
 	}
 	if err := cp.writeCheckpointCopy(checkpointCopy{c.header, c.allNamed}); err != nil {
 		return err
 	}
-	if err := c.states.publish(new(s.beginTimeSlice()).advance); err != nil {
+	if err := c.states.Publish(new(s.beginTimeSlice()).advance); err != nil {
 		s.logFailure("cannot delete a file of the state log", err)
 	}
 	s.measureIndex()
@@ -263,7 +266,7 @@ func (cp *checkpointer) finishCheckpoint() error {
 	cp.unfinished = nil
 	cp.updateCheckpointBytes()
 	cp.durableGeneration.Store(uint64(c.generation))
-	if c.states.next.getExcessBytes() > 0 {
+	if c.states.Next.GetExcessBytes() > 0 {
 		cp.scheduleCheckpoint()
 	}
 	for _, b := range c.blobs {
@@ -283,9 +286,9 @@ func (cp *checkpointer) finishCheckpoint() error {
 }
 
 func (s *Store) measureIndex() {
-	_, tableBytes := s.states.measureTables()
+	_, tableBytes := s.states.MeasureTables()
 	s.counters.tableBytes.Store(tableBytes)
-	s.counters.indexBytes.Store(s.index.getDiskBytes() + s.states.getDiskBytes())
+	s.counters.indexBytes.Store(s.index.GetDiskBytes() + s.states.GetDiskBytes())
 }
 
 func (cp *checkpointer) captureEntries() {
@@ -322,4 +325,20 @@ func (cp *checkpointer) visitInChunks(entries []*entry, visit func(chunk []*entr
 		visit(chunk)
 		slice.advance(len(chunk))
 	}
+}
+
+// getStateAllowance returns the further garbage that the state log may hold while the store is busy, and
+// more while checkpoints are due by size. It requires Store.mutex.
+func (cp *checkpointer) getStateAllowance() (byteCount int64) {
+	liveBytes, disk := cp.store.states.Committed.LiveBytes, cp.store.capacity.disk.Load()
+	if disk.isLow {
+		return 0
+	}
+	if cp.dirty.isDue || cp.dirty.logBytes >= busyBytes {
+		byteCount = liveBytes/statelog.StateGarbageDivisor - liveBytes/statelog.IdleStateGarbageDivisor
+	}
+	if cp.dirty.isDue {
+		byteCount += min(liveBytes, disk.availableBytes/freeSpaceDivisor/2)
+	}
+	return byteCount
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const (
@@ -40,7 +41,7 @@ type committer struct {
 
 func (c *committer) initialize(s *Store) {
 	c.store, c.stopped = s, make(chan struct{})
-	c.fragmentLog.previous = noPredecessor
+	c.fragmentLog.previous = logrecord.NoPredecessor
 	c.pacer.minInterval, c.pacer.maxInterval = s.options.SharedCommitInterval, s.options.MaxCommitInterval
 	c.lazyTimer = time.NewTimer(lazyCommitDelay)
 	c.lazyTimer.Stop()
@@ -66,7 +67,7 @@ func (c *committer) run() {
 		batch = s.queue.take(batch)
 		start, urgentCount := s.getUptime(), 0
 		for _, o := range batch.operations {
-			if !o.isLazy && o.kind != 0 {
+			if !o.isLazy && o.Kind != 0 {
 				urgentCount++
 			}
 		}
@@ -109,7 +110,7 @@ func getGroupLength(operations []*operation) int {
 	byteCount := 0
 	for index, o := range operations {
 		// A composition looks up its sources before its group is written, so it begins a group.
-		if byteCount >= targetGroupBytes || (o.kind == recordComposition && index != 0) {
+		if byteCount >= logrecord.TargetGroupBytes || (o.Kind == logrecord.KindComposition && index != 0) {
 			return index
 		}
 		byteCount += len(o.encoded)
@@ -121,7 +122,7 @@ func getGroupLength(operations []*operation) int {
 func (c *committer) commitGroup(group queuedBatch) {
 	s := c.store
 	// The misses of queued changes are repeated only by a later group, so any stall of this one counts.
-	call := s.monitor.beginCall()
+	call := s.monitor.BeginCall()
 	operations, err := group.operations, s.checkpointer.waitForCheckpoint()
 	if err == nil {
 		s.prepareOperations(operations)
@@ -130,7 +131,7 @@ func (c *committer) commitGroup(group queuedBatch) {
 		s.capacity.refuseExcessBytes(operations)
 		err = c.writeGroup(group.appliedRecords, operations)
 	}
-	s.monitor.endCall(call)
+	s.monitor.EndCall(call)
 	c.applyMutex.Lock()
 	flushers, shouldSeal := c.applyGroup(operations, err)
 	c.sealLogSegments(shouldSeal)
@@ -177,7 +178,7 @@ func (cp *checkpointer) waitForCheckpoint() error {
 func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) error {
 	s := c.store
 	recordCount := 0
-	for range splitEncodings(appliedRecords) {
+	for range logrecord.SplitEncodings(appliedRecords) {
 		recordCount++
 	}
 	for _, o := range operations {
@@ -233,22 +234,22 @@ func (c *committer) applyGroup(operations []*operation, writeErr error) (flusher
 		s.releaseOperation(o)
 	}
 	if c.log.active != nil && c.log.offset != 0 {
-		s.advancePosition(logPosition{c.log.active.id, c.log.offset})
+		s.advancePosition(logrecord.Position{Segment: c.log.active.id, Offset: c.log.offset})
 	}
 	return flushers, shouldSeal
 }
 
 // advancePosition records that the log is applied up to end. It requires committer.applyMutex.
-func (s *Store) advancePosition(end logPosition) {
+func (s *Store) advancePosition(end logrecord.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if end == s.applied.logPosition {
+	if end == s.applied.Position {
 		return
 	}
-	s.checkpointer.dirty.logBytes += int64(end.offset)
-	if end.segment == s.applied.segment {
-		s.checkpointer.dirty.logBytes -= int64(s.applied.offset)
+	s.checkpointer.dirty.logBytes += int64(end.Offset)
+	if end.Segment == s.applied.Segment {
+		s.checkpointer.dirty.logBytes -= int64(s.applied.Offset)
 	}
-	s.applied = appliedPosition{logPosition: end}
+	s.applied = appliedPosition{Position: end}
 	s.checkpointer.scheduleCheckpoint()
 }

@@ -3,11 +3,12 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
@@ -19,9 +20,6 @@ const (
 	congestedBytesPerSecond = 2 << 20
 	congestedPollDelay      = 20 * time.Millisecond
 )
-
-// noPredecessor is the groupHeader.previous of a segment outside the log: one of compaction or of the fragment log.
-var noPredecessor = logPosition{segment: math.MaxUint64}
 
 // compaction copies the live records of one segment to compactor.output. Those segments hold nothing
 // short-lived, so a fragment is not copied again because of its neighbours. A move has no log record:
@@ -37,7 +35,7 @@ type compaction struct {
 }
 
 // groupReaders keeps the windows, which can be as large as a segment.
-var groupReaders = sync.Pool{New: func() any { return new(groupReader) }}
+var groupReaders = sync.Pool{New: func() any { return new(logrecord.GroupReader) }}
 
 type recordMove struct{ source, destination protocol.Location }
 
@@ -51,14 +49,14 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 	if err != nil {
 		return err
 	}
-	reader := groupReaders.Get().(*groupReader)
+	reader := groupReaders.Get().(*logrecord.GroupReader)
 	defer groupReaders.Put(reader)
-	*reader = groupReader{file: file, segment: g.id, window: reader.window[:0]}
+	*reader = logrecord.GroupReader{File: file, Segment: g.id, Window: reader.Window[:0]}
 	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
-		header, isFound, err := reader.findGroup(offset)
+		header, isFound, err := reader.FindGroup(offset)
 		var group []byte
 		if isFound {
-			group, err = reader.read(header.start.offset, header.length)
+			group, err = reader.Read(header.Start.Offset, header.Length)
 		}
 		if err != nil {
 			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.
@@ -68,20 +66,20 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 			break
 		}
 		ahead := c.newLookahead()
-		for location, encoded := range splitRecords(&header, group) {
-			ahead.advance(group[min(int(location.Offset-header.start.offset), len(group)):])
+		for location, encoded := range logrecord.SplitRecords(&header, group) {
+			ahead.Advance(group[min(int(location.Offset-header.Start.Offset), len(group)):])
 			if err := c.copyIfLive(location, encoded); err != nil {
 				return err
 			}
 			c.slice.advance(1)
 		}
-		offset = header.getEnd()
+		offset = header.GetEnd()
 	}
 	return nil
 }
 
-func (c *compaction) newLookahead() lookahead {
-	return lookahead{index: c.store.states, prefetchCache: c.store.cache.prefetchSlots, kind: byte(recordFragment), alignment: 1}
+func (c *compaction) newLookahead() statelog.Lookahead {
+	return statelog.Lookahead{Index: c.store.states, PrefetchCache: c.store.cache.prefetchSlots, Kind: byte(logrecord.KindFragment), Alignment: 1}
 }
 
 func (c *compaction) hasLiveRecords(g *segment) bool {
@@ -92,24 +90,24 @@ func (c *compaction) hasLiveRecords(g *segment) bool {
 
 // copyIfLive verifies only the records that it copies, and marks the fragments of corrupt ones.
 func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
-	if len(encoded) <= recordHeaderBytes {
+	if len(encoded) <= logrecord.HeaderBytes {
 		return nil
 	}
-	if kind := recordKind(encoded[recordHeaderBytes]); kind != recordFragment && kind != recordPiece && kind != recordComposition {
+	if kind := logrecord.Kind(encoded[logrecord.HeaderBytes]); kind != logrecord.KindFragment && kind != logrecord.KindPiece && kind != logrecord.KindComposition {
 		return nil
 	}
-	var r record
-	if r.decode(encoded) != nil {
+	var r logrecord.Record
+	if r.Decode(encoded) != nil {
 		return nil
 	}
 	s := c.store
 	if isLive, err := c.isRecordLive(&r, location); !isLive {
 		return err
 	}
-	if cause := verifyChecksum(encoded, location); cause != nil {
-		state, err := s.GetState(r.key)
-		if index := findSameFragment(state.Fragments, &r.mutation.Fragment); index >= 0 {
-			err = s.MarkDamaged(r.key, &state.Fragments[index], cause)
+	if cause := logrecord.VerifyChecksum(encoded, location); cause != nil {
+		state, err := s.GetState(r.Key)
+		if index := findSameFragment(state.Fragments, &r.Mutation.Fragment); index >= 0 {
+			err = s.MarkDamaged(r.Key, &state.Fragments[index], cause)
 		}
 		return err
 	}
@@ -129,7 +127,7 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 	start := len(c.group)
 	move := recordMove{source: location}
 	c.group, move.destination = w.appendRecord(c.group, encoded)
-	bindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
+	logrecord.BindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
 	if c.moves = append(c.moves, move); len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
 		return move.destination, nil
 	}
@@ -154,9 +152,9 @@ func (c *compaction) flush() error {
 	ahead := c.newLookahead()
 	for _, move := range moves {
 		o.location = move.destination
-		ahead.advance(group[o.location.Offset-start:])
-		err := o.decode(group[o.location.Offset-start:][:o.location.Length])
-		if o.movedFrom = move.source; err == nil && (o.kind != recordFragment || !s.compactor.moveTableFragment(&o)) {
+		ahead.Advance(group[o.location.Offset-start:])
+		err := o.Decode(group[o.location.Offset-start:][:o.location.Length])
+		if o.MovedFrom = move.source; err == nil && (o.Kind != logrecord.KindFragment || !s.compactor.moveTableFragment(&o)) {
 			if err = s.loadDependencies(&o); err == nil {
 				s.applyOperation(&o, s.getUptime())
 			}
@@ -188,35 +186,35 @@ func (s *Store) delayCopies(byteCount int64) {
 // the fragment, or if a change of the key is on its way there.
 func (co *compactor) moveTableFragment(o *operation) bool {
 	s := co.store
-	shard, hash := s.findShard(o.key)
-	r := stateRecord{kind: stateRecordMove, key: o.key, source: getAddress(o.movedFrom), fragment: getAddress(o.location)}
-	table := s.states.findTable(o.key)
+	shard, hash := s.findShard(o.Key)
+	r := statelog.Record{Kind: statelog.KindMove, Key: o.Key, Source: statelog.GetAddress(o.MovedFrom), Fragment: statelog.GetAddress(o.location)}
+	table := s.states.FindTable(o.Key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, o.key)
-	if e != nil && e.pinCount.Load() != 0 || !table.moveFragment(getFingerprint(hash), r.source, r.fragment) {
+	e := shard.table.find(hash, o.Key)
+	if e != nil && e.pinCount.Load() != 0 || !table.MoveFragment(statelog.GetFingerprint(hash), r.Source, r.Fragment) {
 		return false
 	}
 	if e != nil {
 		e.state.Fragments[0].Location = o.location
 	}
-	s.checkpointer.dirty.moveRecords = r.appendTo(s.checkpointer.dirty.moveRecords, s.states.log.salt)
-	s.checkpointer.dirty.memoryBytes += heapFactor * int64(r.getLiveBytes())
+	s.checkpointer.dirty.moveRecords = r.AppendTo(s.checkpointer.dirty.moveRecords, s.states.Log.Salt)
+	s.checkpointer.dirty.memoryBytes += heapFactor * int64(r.GetLiveBytes())
 	s.space.addLiveRecord(o.location)
-	s.space.removeLiveRecord(o.movedFrom)
+	s.space.removeLiveRecord(o.MovedFrom)
 	s.checkpointer.scheduleCheckpoint()
 	return true
 }
 
-func (c *compaction) isRecordLive(r *record, location protocol.Location) (isLive bool, err error) {
+func (c *compaction) isRecordLive(r *logrecord.Record, location protocol.Location) (isLive bool, err error) {
 	s := c.store
-	if r.kind == recordFragment {
-		isLive, err = c.isFragmentLive(r.key, location)
-		return isLive || c.copiesRetired && s.retired.getExpiry(r.key, r.mutation.Fragment.Version, location) > s.getUptime(), err
+	if r.Kind == logrecord.KindFragment {
+		isLive, err = c.isFragmentLive(r.Key, location)
+		return isLive || c.copiesRetired && s.retired.getExpiry(r.Key, r.Mutation.Fragment.Version, location) > s.getUptime(), err
 	}
-	b, err := s.pinBlob(r.blobID)
+	b, err := s.pinBlob(r.BlobID)
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
@@ -238,9 +236,9 @@ func (c *compaction) isFragmentLive(key string, location protocol.Location) (isL
 	if e := shard.table.find(hash, key); e != nil {
 		isLive = findFragmentAt(&e.state, location) >= 0
 	} else {
-		var storage [2]tableEntry
-		for _, candidate := range s.states.appendCandidates(storage[:0], hash, key) {
-			isLive, needsState = isLive || candidate.fragment == getAddress(location), needsState || candidate.fragment == severalFragments
+		var storage [2]statelog.TableEntry
+		for _, candidate := range s.states.AppendCandidates(storage[:0], hash, key) {
+			isLive, needsState = isLive || candidate.Fragment == statelog.GetAddress(location), needsState || candidate.Fragment == statelog.SeveralFragments
 		}
 	}
 	shard.mutex.Unlock()

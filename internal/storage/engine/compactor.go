@@ -58,7 +58,7 @@ func (co *compactor) maintain(now time.Duration) (hasProgressed, isWaiting bool)
 	// Under load, free files and some garbage are kept, because both make writes cheaper.
 	isIdle := co.activity.isIdle(now, s.counters.commitBytes.Load(), s.counters.retiredBytes.Load(), s.options.CheckpointInterval)
 	if isIdle || s.capacity.disk.Load().isLow || s.checkpointer.isFailing.Load() {
-		s.index.setBusy(false)
+		s.index.SetBusy(false)
 		s.space.deleteFreeFiles(now)
 	} else {
 		s.space.deleteFreeFiles(now - 2*s.options.CheckpointInterval)

@@ -8,6 +8,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 func TestMissingCompositionRecordMarksItsFragment(t *testing.T) {
@@ -21,7 +22,7 @@ func TestMissingCompositionRecordMarksItsFragment(t *testing.T) {
 	s = openStore(t, newManualOptions(fileSystem))
 	require.NoError(t, s.Apply("key", testPartition, newLand(2, 0), &protocol.Upload{Sources: []protocol.Source{source}}))
 	commitAndConfirm(t, s, "key", newCommit(2))
-	composed, err := s.copyBlob(blobID(findFragments(t, s, "key", 2)[0].Location.Segment))
+	composed, err := s.copyBlob(logrecord.BlobID(findFragments(t, s, "key", 2)[0].Location.Segment))
 	require.NoError(t, err)
 	path := s.segments.getPath(composed.composition.Segment)
 	require.NoError(t, s.Close())

@@ -7,6 +7,9 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // The tables of an index that holds the key states itself, as the previous release wrote it.
@@ -23,26 +26,26 @@ func (op *opener) convertIndex(header *checkpointRecord) error {
 	s := op.store
 	s.options.Logger.Info("converting the index", "directory", s.options.Directory, "key_count", s.keyCounts[FilterAll])
 	if err := op.copyFormerStates(); err != nil {
-		return errors.Join(fmt.Errorf("convert the index: %w", err), s.fs.RemoveAll(s.states.log.path))
+		return errors.Join(fmt.Errorf("convert the index: %w", err), s.fs.RemoveAll(s.states.Log.Path))
 	}
-	if err := s.root.writeFormat(s.GetFormat()); err != nil {
+	if err := writeFormat(s.root, s.GetFormat()); err != nil {
 		return err
 	}
-	batch := indexBatch{clearedTables: []byte{formerTableBootCode, formerTableFeed, formerTableListable, formerTableUnlisted}}
-	batch.putUsage(s.checkpointer.dirty.usage)
-	header.states = &s.states.committed
-	batch.put([]byte{tableCheckpoint}, header.encode())
-	return s.index.write(&batch)
+	batch := indexdb.Batch{ClearedTables: []byte{formerTableBootCode, formerTableFeed, formerTableListable, formerTableUnlisted}}
+	putUsage(&batch, s.checkpointer.dirty.usage)
+	header.states = &s.states.Committed
+	batch.Put([]byte{indexdb.TableCheckpoint}, header.encode())
+	return s.index.Write(&batch)
 }
 
 func (op *opener) copyFormerStates() error {
 	s := op.store
 	x := s.states
-	if err := errors.Join(s.fs.RemoveAll(x.log.path), createDirectory(s.fs, x.log.path), s.index.makeWritable()); err != nil {
+	if err := errors.Join(s.fs.RemoveAll(x.Log.Path), diskio.CreateDirectory(s.fs, x.Log.Path), s.index.MakeWritable()); err != nil {
 		return err
 	}
-	err := s.index.visitNumericTable(formerTableBootCode, func(code uint64, value *diskformat.Reader) {
-		if uint64(x.log.boots.assignCode(protocol.BootID(value.ReadUint64()))) != code {
+	err := s.index.VisitNumericTable(formerTableBootCode, func(code uint64, value *diskformat.Reader) {
+		if uint64(x.Log.Boots.AssignCode(protocol.BootID(value.ReadUint64()))) != code {
 			value.Fail("boot_code=%d is out of sequence", code)
 		}
 	})
@@ -50,15 +53,15 @@ func (op *opener) copyFormerStates() error {
 		return err
 	}
 	loader := s.newStateLoader()
-	loader.clearedTables = []byte{tableListable, tableUnlisted}
+	loader.ClearedTables = []byte{indexdb.TableListable, indexdb.TableUnlisted}
 	var view ViewBuffer
 	for _, table := range []byte{formerTableListable, formerTableUnlisted} {
-		err := s.index.visitTable(table, func(key, value []byte) error {
-			summary, err := view.decode(value, x.log.boots)
+		err := s.index.VisitTable(table, func(key, value []byte) error {
+			summary, err := view.Decode(value, x.Log.Boots)
 			if err != nil {
 				return err
 			}
-			return loader.addState(buffer.AliasString(key), &view.state, summary)
+			return loader.addState(buffer.AliasString(key), &view.State, summary)
 		})
 		if err != nil {
 			return err
@@ -74,29 +77,29 @@ type stateLoader struct {
 }
 
 func (s *Store) newStateLoader() *stateLoader {
-	l := &stateLoader{keyBatch{states: new(stateBatch)}, s}
-	l.states.reset(s.states)
+	l := &stateLoader{keyBatch{states: new(statelog.Batch)}, s}
+	l.states.Reset(s.states)
 	return l
 }
 
-func (l *stateLoader) addState(key string, state *protocol.KeyState, summary keySummary) error {
-	l.store.replaceUsage(summary.partition, key, nil, state.State.Marker)
-	l.putEntry(&entry{key: key, hash: l.store.states.hashKey(key), state: *state, summary: summary})
-	if int64(len(l.states.data)) < l.store.options.SegmentBytes {
+func (l *stateLoader) addState(key string, state *protocol.KeyState, summary statelog.Summary) error {
+	l.store.replaceUsage(summary.Partition, key, nil, state.State.Marker)
+	l.putEntry(&entry{key: key, hash: l.store.states.HashKey(key), state: *state, summary: summary})
+	if int64(len(l.states.Data)) < l.store.options.SegmentBytes {
 		return nil
 	}
 	return l.flush()
 }
 
 func (l *stateLoader) flush() error {
-	if err := l.states.write(); err != nil {
+	if err := l.states.Write(); err != nil {
 		return err
 	}
-	if err := l.store.index.write(&l.indexBatch); err != nil {
+	if err := l.store.index.Write(&l.Batch); err != nil {
 		return err
 	}
-	err := l.states.publish(func(int) {})
-	l.indexBatch = indexBatch{}
-	l.states.reset(l.store.states)
+	err := l.states.Publish(func(int) {})
+	l.Batch = indexdb.Batch{}
+	l.states.Reset(l.store.states)
 	return err
 }

@@ -13,6 +13,9 @@ import (
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/base/format"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // newUnconvertedStore returns a store whose index has the key states, with a log tail. The archive of
@@ -31,39 +34,39 @@ func newUnconvertedStore(t *testing.T) (*vfs.MemFS, *model) {
 	}
 	fileSystem = cloneSynced(fileSystem)
 	options := newManualOptions(fileSystem)
-	s = newStore(options, directory{fileSystem, testDirectory})
+	s = newStore(options, diskio.Directory{FS: fileSystem, Path: testDirectory})
 	defer s.closeFiles()
 	var header checkpointRecord
-	require.NoError(t, s.index.open(false))
-	_, err := s.index.get([]byte{tableCheckpoint}, header.decode)
+	require.NoError(t, s.index.Open(false))
+	_, err := s.index.Get([]byte{indexdb.TableCheckpoint}, header.decode)
 	require.NoError(t, errors.Join(err, s.opener.loadSegments(), s.opener.loadTables()))
-	require.NoError(t, s.states.load(*header.states, s.keyCounts[FilterAll]))
+	require.NoError(t, s.states.Load(*header.states, s.keyCounts[FilterAll]))
 
-	batch := indexBatch{clearedTables: []byte{tableListable, tableUnlisted, tableUsage}}
+	batch := indexdb.Batch{ClearedTables: []byte{indexdb.TableListable, indexdb.TableUnlisted, indexdb.TableUsage}}
 	for number := range modelKeyCount {
 		item, summary, err := s.readItem(formatModelKey(number))
-		if require.NoError(t, err); summary.exists() {
-			table := map[bool]byte{true: formerTableListable, false: formerTableUnlisted}[summary.isListable]
-			batch.put(appendStateKey(nil, table, item.Key), appendKeyState(nil, s.states.log.boots, &item.State, &summary))
+		if require.NoError(t, err); summary.Exists() {
+			table := map[bool]byte{true: formerTableListable, false: formerTableUnlisted}[summary.IsListable]
+			batch.Put(indexdb.AppendKey(nil, table, item.Key), statelog.AppendKeyState(nil, s.states.Log.Boots, &item.State, &summary))
 		}
 	}
-	for index, boot := range s.states.log.boots.getBoots() {
-		batch.put(formatNumericKey(formerTableBootCode, uint64(index+1)), codec.AppendUint64(nil, uint64(boot)))
+	for index, boot := range s.states.Log.Boots.GetBoots() {
+		batch.Put(indexdb.FormatNumericKey(formerTableBootCode, uint64(index+1)), codec.AppendUint64(nil, uint64(boot)))
 	}
 	header.states = nil
-	batch.put([]byte{tableCheckpoint}, header.encode())
-	require.NoError(t, errors.Join(s.index.write(&batch), fileSystem.RemoveAll(s.states.log.path), s.root.writeFile(formatFileName, unconvertedFormat)))
+	batch.Put([]byte{indexdb.TableCheckpoint}, header.encode())
+	require.NoError(t, errors.Join(s.index.Write(&batch), fileSystem.RemoveAll(s.states.Log.Path), s.root.WriteFile(formatFileName, unconvertedFormat)))
 	return fileSystem, expected.normalize()
 }
 
 // requireRefusedOrUnconverted checks what the previous release would find.
 func requireRefusedOrUnconverted(t *testing.T, fileSystem vfs.FS) (isRefused bool) {
-	s := newStore(newManualOptions(fileSystem), directory{fileSystem, testDirectory})
+	s := newStore(newManualOptions(fileSystem), diskio.Directory{FS: fileSystem, Path: testDirectory})
 	defer s.closeFiles()
-	content, _, err := s.root.readFile(formatFileName)
-	require.NoError(t, errors.Join(err, s.index.open(true)))
+	content, _, err := s.root.ReadFile(formatFileName)
+	require.NoError(t, errors.Join(err, s.index.Open(true)))
 	var header checkpointRecord
-	_, err = s.index.get([]byte{tableCheckpoint}, header.decode)
+	_, err = s.index.Get([]byte{indexdb.TableCheckpoint}, header.decode)
 	require.NoError(t, err)
 	require.True(t, content != unconvertedFormat || header.states == nil)
 	return content != unconvertedFormat
@@ -75,12 +78,12 @@ func TestConversionSurvivesACrashAtEveryFileOperation(t *testing.T) {
 	segments := readFiles(t, fileSystem, segmentDirectoryName)
 	recorder := &crashRecorder{random: rand.New(rand.NewPCG(2, 2))}
 	options := newManualOptions(recorder.wrap(fileSystem))
-	options.SegmentBytes = blockBytes // The conversion then takes several batches.
+	options.SegmentBytes = diskio.BlockBytes // The conversion then takes several batches.
 	s, err := openStopped(options)
 	require.NoError(t, err)
 	require.Equal(t, format.Version1, s.GetFormat())
 	require.NotZero(t, s.GetRecovery().ReplayedRecordCount)
-	require.NoError(t, s.index.visitTable(formerTableListable, func(_, _ []byte) error { return errors.New("a former state remains") }))
+	require.NoError(t, s.index.VisitTable(formerTableListable, func(_, _ []byte) error { return errors.New("a former state remains") }))
 	require.NoError(t, s.Close())
 	require.True(t, requireRefusedOrUnconverted(t, fileSystem))
 	require.Equal(t, segments, readFiles(t, fileSystem, segmentDirectoryName))
@@ -93,7 +96,7 @@ func TestConversionSurvivesACrashAtEveryFileOperation(t *testing.T) {
 func TestConversionWithoutSpaceLeavesTheStoreUnconverted(t *testing.T) {
 	fileSystem, expected := newUnconvertedStore(t)
 	_, err := Open(newManualOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, stateFileSuffix) {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, statelog.StateFileSuffix) {
 			return syscall.ENOSPC
 		}
 		return nil

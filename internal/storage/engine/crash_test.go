@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // crashImage is a disk after a power loss. It must hold the model after one of the steps from
@@ -105,8 +106,8 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	}
 	require.NotZero(t, compactedBytes+s.GetStats().CompactedBytes, "no crash point was in a compaction")
 	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: segmentSuffix}], "no crash point was in the recycling of a segment")
-	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: temporarySnapshotFileName}], "no crash point was in a snapshot")
-	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRemove, Path: stateFileSuffix}], "no crash point was in a compaction of the state log")
+	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: statelog.TemporarySnapshotFileName}], "no crash point was in a snapshot")
+	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRemove, Path: statelog.StateFileSuffix}], "no crash point was in a compaction of the state log")
 }
 
 func requireRecovery(t *testing.T, image crashImage, candidates ...*model) {
@@ -227,9 +228,9 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	require.NoError(t, s.checkpointer.finishCheckpoint())
 
 	var stored ViewBuffer
-	_, err := s.readState("key", s.states.appendCandidates(nil, s.states.hashKey("key"), "key"), &stored, true)
+	_, err := s.readState("key", s.states.AppendCandidates(nil, s.states.HashKey("key"), "key"), &stored, true)
 	require.NoError(t, err)
-	require.Equal(t, newStateID(1), stored.state.State.ID)
+	require.Equal(t, newStateID(1), stored.State.State.ID)
 	restarted := openStore(t, newTestOptions(cloneSynced(fileSystem)))
 	requireVersion(t, restarted, "key", 2, 200)
 	requireNoLeak(t, restarted)

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // missingLocation stands for a record that no segment holds. No segment has the ID 0.
@@ -30,12 +32,12 @@ func (s *Store) MarkDamaged(key string, fragment *protocol.Fragment, cause error
 	}
 	defer e.unpin()
 	s.mutex.Lock()
-	mark := record{kind: recordMutation, key: key, partition: e.summary.partition, mutation: protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: *fragment}}
-	isChanged := s.applyMutation(e, mark.partition, &mark.mutation, s.getUptime())
+	mark := logrecord.Record{Kind: logrecord.KindMutation, Key: key, Partition: e.summary.Partition, Mutation: protocol.Mutation{Kind: protocol.MutationMarkDamaged, Fragment: *fragment}}
+	isChanged := s.applyMutation(e, mark.Partition, &mark.Mutation, s.getUptime())
 	s.mutex.Unlock()
 	if isChanged {
 		o := newOperation(len(key))
-		o.record, o.isLazy = mark, true
+		o.Record, o.isLazy = mark, true
 		_ = s.enqueue(o, controlQueueBytes) // Without the record, the next checkpoint has the mark.
 		s.counters.damagedFragmentCount.Add(1)
 		s.logFailure("marked a fragment as damaged", fmt.Errorf("key=%q index=%d: %w", key, fragment.Index, cause))
@@ -61,9 +63,9 @@ func (s *Store) CheckWrites() error {
 	if err := s.watchdog.checkDirectory(); err != nil {
 		return err
 	}
-	file, err := s.fs.OpenReadWrite(s.root.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	file, err := s.fs.OpenReadWrite(s.root.GetPath(probeFileName), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = file.WriteAt(make([]byte, blockBytes), 0)
+		_, err = file.WriteAt(make([]byte, diskio.BlockBytes), 0)
 		err = errors.Join(err, file.SyncData(), file.Close())
 	}
 	if s.committer.isFailing.Store(err != nil); err != nil {
@@ -97,11 +99,11 @@ func (a *spaceAccount) noteMissingSegment(g *segment) {
 }
 
 func (a *spaceAccount) isMissing(record protocol.Location) bool {
-	return !isBlobLocation(record) && a.store.space.missing[a.store.segments.byID[record.Segment]]
+	return !logrecord.IsBlobLocation(record) && a.store.space.missing[a.store.segments.byID[record.Segment]]
 }
 
 // copyBlob returns the zero blob for one that has been freed.
-func (s *Store) copyBlob(id blobID) (blob, error) {
+func (s *Store) copyBlob(id logrecord.BlobID) (blob, error) {
 	b, err := s.pinBlob(id)
 	if errors.Is(err, ErrNotFound) {
 		return blob{}, nil

@@ -15,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 func flipBit(t testing.TB, fileSystem vfs.FS, path string, offset int64, bit int) {
@@ -93,7 +96,7 @@ func TestBitFlipIsDetected(t *testing.T) {
 		}
 		damaged, offset := cloneSynced(intact), random.Int64N(info.Size())
 		if strings.HasSuffix(path, segmentSuffix) && random.IntN(2) == 0 {
-			offset = offset/blockBytes*blockBytes + random.Int64N(2*groupHeaderBytes)
+			offset = offset/diskio.BlockBytes*diskio.BlockBytes + random.Int64N(2*logrecord.GroupHeaderBytes)
 		}
 		flipBit(t, damaged, path, offset, random.IntN(8))
 		outcomes[classifyDamage(t, damaged, expected, fmt.Sprintf("path=%s offset=%d", path, offset))]++
@@ -188,7 +191,7 @@ func TestNamedRecordsSurviveOnlyDamageThatLosesNoMarker(t *testing.T) {
 	require.NoError(t, s.PutRecord("cursor", []byte("1"), outcomes))
 	require.NoError(t, s.Submit("key", testPartition, newLand(1, 0), &protocol.Upload{Data: make([]byte, fragmentBytes)}, outcomes))
 	// With this length, one flipped bit makes the fragment end where the commit does.
-	for len((&record{kind: recordMutation, key: "key", partition: testPartition, mutation: *commit}).appendTo(nil)) < commitBytes {
+	for len((&logrecord.Record{Kind: logrecord.KindMutation, Key: "key", Partition: testPartition, Mutation: *commit}).AppendTo(nil)) < commitBytes {
 		commit.State.Values[protocol.RegisterTags] += "t"
 	}
 	require.NoError(t, s.Submit("key", testPartition, commit, nil, outcomes))
@@ -201,10 +204,10 @@ func TestNamedRecordsSurviveOnlyDamageThatLosesNoMarker(t *testing.T) {
 	require.NoError(t, openStoppedStore(t, newManualOptions(empty)).checkpointer.writeCheckpoint())
 
 	fragmentEnd := int64(location.Offset + location.Length)
-	for offset := int64(location.Offset); offset < fragmentEnd+2*recordHeaderBytes; offset++ {
+	for offset := int64(location.Offset); offset < fragmentEnd+2*logrecord.HeaderBytes; offset++ {
 		damaged := cloneSynced(empty)
 		_, err := vfs.Clone(fileSystem, damaged, s.segments.directory, s.segments.directory, vfs.CloneSync)
-		require.NoError(t, errors.Join(err, syncDirectory(damaged, s.segments.directory)))
+		require.NoError(t, errors.Join(err, diskio.SyncDirectory(damaged, s.segments.directory)))
 		flipBit(t, damaged, s.segments.getPath(location.Segment), offset, 0)
 		reopened := openStore(t, newManualOptions(damaged))
 		require.ErrorIs(t, reopened.GetRecovery().Damage, ErrCorrupt, "offset=%d", offset)
@@ -270,10 +273,10 @@ func TestCorruptIndexBlockIsAnErrorUntilRebuilt(t *testing.T) {
 	s = openStore(t, options)
 	// With all keys in one table, no compaction can replace the damaged block.
 	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() == 1 })
-	require.NoError(t, s.index.current.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
-	levels, err := s.index.current.db.SSTables()
+	require.NoError(t, s.index.Current.DB.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+	levels, err := s.index.Current.DB.SSTables()
 	require.NoError(t, err)
-	tables := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Largest.UserKey[0] < tableListable })
+	tables := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Largest.UserKey[0] < indexdb.TableListable })
 	require.Len(t, tables, 1)
 	flipBit(t, fileSystem, fileSystem.PathJoin(s.index.Directory, tables[0].FileNum.String()+".sst"), int64(tables[0].Size/2), 0)
 	_, err = s.listItems("", 500)
@@ -301,11 +304,11 @@ func TestScrubReportsDamagedFragments(t *testing.T) {
 	require.NoError(t, landInPieces(s, "pieces", 1001, 10<<10, 1<<10))
 	require.Empty(t, scrubAll(t, s))
 
-	pieces, err := s.pinBlob(blobID(getState(t, s, "pieces").Fragments[0].Location.Segment))
+	pieces, err := s.pinBlob(logrecord.BlobID(getState(t, s, "pieces").Fragments[0].Location.Segment))
 	require.NoError(t, err)
 	small, missing := getState(t, s, "key99").Fragments[0].Location, getState(t, s, "missing").Fragments[0].Location
 	require.NoError(t, s.Close())
-	damageRecord(t, fileSystem, s, pieces.extents[4].location)
+	damageRecord(t, fileSystem, s, pieces.extents[4].Location)
 	damageRecord(t, fileSystem, s, small)
 	require.NoError(t, fileSystem.Remove(s.segments.getPath(missing.Segment)))
 
@@ -343,10 +346,10 @@ func TestDamagedGroupHeaderHidesNoFragment(t *testing.T) {
 		first, second := getState(t, s, "first").Fragments[0].Location, getState(t, s, "second").Fragments[0].Location
 		require.NoError(t, s.Close())
 		for _, location := range []protocol.Location{first, second} {
-			flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset&^(blockBytes-1)), 0)
+			flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset&^(diskio.BlockBytes-1)), 0)
 		}
 		if rebuilds {
-			require.NoError(t, s.root.requestRebuild(ErrCorrupt))
+			require.NoError(t, requestRebuild(s.root, ErrCorrupt))
 		}
 		s = openStore(t, newManualOptions(fileSystem))
 		if !rebuilds {

@@ -9,6 +9,9 @@
 // recycled once a checkpoint has recorded that nothing refers to it. docs/formats/disk.md describes the
 // files.
 //
+// The subpackages diskio, logrecord, indexdb and statelog implement the files. This package coordinates them, with one
+// type for each job: the committer, the checkpointer, the compactor, the capacityAccount, the watchdog and the opener.
+//
 // All methods are safe for concurrent use. No method retains a key, a name or a byte slice of its
 // caller.
 package engine

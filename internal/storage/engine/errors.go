@@ -1,6 +1,10 @@
 package engine
 
-import "errors"
+import (
+	"errors"
+
+	"ecstore/internal/storage/engine/diskio"
+)
 
 // Errors are wrapped with context; test for them with errors.Is.
 var (
@@ -8,9 +12,9 @@ var (
 	ErrOverloaded = errors.New("store is overloaded")
 	// ErrNoSpace refuses a fragment because the remaining space is needed for deletes and compaction, or a
 	// new key because of Options.MaxKeyCount.
-	ErrNoSpace = errors.New("the store is full")
+	ErrNoSpace = diskio.ErrNoSpace
 	// ErrClosed means that Close has been called.
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = diskio.ErrClosed
 	// ErrInvalid means that an argument is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid argument")
 	// ErrMissingPiece means that an earlier piece of the upload was not stored or has expired.
@@ -18,11 +22,11 @@ var (
 	// ErrNotFound means that a fragment is not stored, or that its grace period has ended.
 	ErrNotFound = errors.New("fragment not found")
 	// ErrCorrupt means that stored data failed verification or is missing.
-	ErrCorrupt = errors.New("stored data is corrupt")
+	ErrCorrupt = diskio.ErrCorrupt
 	// ErrWouldBlock means that a non-blocking read needs the disk.
-	ErrWouldBlock = errors.New("read would block")
+	ErrWouldBlock = diskio.ErrWouldBlock
 	// ErrUnknownFormat means that this build cannot decode the format version, or data with a valid checksum.
-	ErrUnknownFormat = errors.New("unknown store format")
+	ErrUnknownFormat = diskio.ErrUnknownFormat
 	// ErrIndexDamaged means that the index or the state log has failed a checksum or lacks a file. Open
 	// then rebuilds both.
 	ErrIndexDamaged = errors.New("the index is damaged")

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // maxEvacuatedCount bounds the records that one round of maintenance evacuates, each with a sync.
@@ -41,7 +43,7 @@ func (co *compactor) findEvacuableSegment(now time.Duration) (*segment, map[prot
 		readers, openBytes := make(map[protocol.Location][]*FragmentReader), int64(0)
 		for reader, location := range g.readers {
 			if readers[location] = append(readers[location], reader); len(readers[location]) == 1 {
-				openBytes += int64(alignToBlock(groupHeaderBytes + location.Length))
+				openBytes += int64(diskio.AlignToBlock(logrecord.GroupHeaderBytes + location.Length))
 			}
 		}
 		if 2*openBytes < g.fileBytes && openBytes < s.capacity.getUnclaimedBytes()-s.capacity.disk.Load().compactionFloor {
@@ -59,7 +61,7 @@ func (co *compactor) evacuateRecord(g *segment, location protocol.Location, read
 	}
 	defer g.unpin()
 	encoded, c := make([]byte, location.Length), compaction{store: s, slice: s.beginTimeSlice()}
-	if err := s.readRecord(new(record), encoded, g, location, true); err != nil {
+	if err := s.readRecord(new(logrecord.Record), encoded, g, location, true); err != nil {
 		return err
 	}
 	destination, err := c.copyRecord(location, encoded)

@@ -12,35 +12,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
-func newSampleRecords() []record {
+func newSampleRecords() []logrecord.Record {
 	location := protocol.Location{Segment: 5 << 32, Offset: 40, Length: 100}
-	return []record{
-		{kind: recordMutation, key: "key", partition: 3, mutation: *newCommit(1)},
-		{kind: recordMutation, key: "key", mutation: *newConfirm(1)},
-		{kind: recordFragment, key: "key", mutation: *newLand(1, 2), data: []byte("bytes")},
-		{kind: recordPiece, key: "key", mutation: *newLand(1, 2), blobID: 9, pieceOffset: 7, hasMore: true, movedFrom: location, data: []byte("bytes")},
-		{kind: recordComposition, key: "key", mutation: *newLand(1, 2), blobID: 9, children: []extent{{10, blobID(8).getLocation()}}},
-		{kind: recordReference, target: location},
-		{kind: recordPurge, key: "key"},
-		{kind: recordNamed, key: "name", data: []byte("value")},
+	return []logrecord.Record{
+		{Kind: logrecord.KindMutation, Key: "key", Partition: 3, Mutation: *newCommit(1)},
+		{Kind: logrecord.KindMutation, Key: "key", Mutation: *newConfirm(1)},
+		{Kind: logrecord.KindFragment, Key: "key", Mutation: *newLand(1, 2), Data: []byte("bytes")},
+		{Kind: logrecord.KindPiece, Key: "key", Mutation: *newLand(1, 2), BlobID: 9, PieceOffset: 7, HasMore: true, MovedFrom: location, Data: []byte("bytes")},
+		{Kind: logrecord.KindComposition, Key: "key", Mutation: *newLand(1, 2), BlobID: 9, Children: []logrecord.Extent{{End: 10, Location: logrecord.BlobID(8).GetLocation()}}},
+		{Kind: logrecord.KindReference, Target: location},
+		{Kind: logrecord.KindPurge, Key: "key"},
+		{Kind: logrecord.KindNamed, Key: "name", Data: []byte("value")},
 	}
 }
 
 func FuzzRecord(f *testing.F) {
 	for _, sample := range newSampleRecords() {
-		f.Add(sample.encode(nil))
+		f.Add(sample.Encode(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var first, second record
-		if err := first.decode(encoded); err != nil {
+		var first, second logrecord.Record
+		if err := first.Decode(encoded); err != nil {
 			require.ErrorIs(t, err, ErrUnknownFormat)
 			return
 		}
-		canonical := first.encode(nil)
-		require.NoError(t, second.decode(canonical))
-		require.Equal(t, canonical, second.encode(nil))
+		canonical := first.Encode(nil)
+		require.NoError(t, second.Decode(canonical))
+		require.Equal(t, canonical, second.Encode(nil))
 	})
 }
 
@@ -65,16 +68,16 @@ func newSampleState(firstBoot protocol.BootID) protocol.KeyState {
 }
 
 func TestKeyStateRoundTripsBeyondTheLastBootCode(t *testing.T) {
-	boots, buffer := newBootTable(), new(ViewBuffer)
-	for boot := protocol.BootID(0); boot < maxBootCodeCount+100; boot += 13 {
+	boots, buffer := statelog.NewBootTable(), new(ViewBuffer)
+	for boot := protocol.BootID(0); boot < statelog.MaxBootCodeCount+100; boot += 13 {
 		for _, expected := range []protocol.KeyState{newSampleState(boot), {State: newDelete(3).State, Fragments: []protocol.Fragment{}}} {
-			summary, err := buffer.decode(appendKeyState(nil, boots, &expected, &keySummary{sequence: 9, partition: 7}), boots)
+			summary, err := buffer.Decode(statelog.AppendKeyState(nil, boots, &expected, &statelog.Summary{Sequence: 9, Partition: 7}), boots)
 			require.NoError(t, err)
-			require.Equal(t, expected, buffer.state)
-			require.Equal(t, summarizeState(&expected, 7, 9), summary)
+			require.Equal(t, expected, buffer.State)
+			require.Equal(t, statelog.SummarizeState(&expected, 7, 9), summary)
 		}
 	}
-	require.Len(t, boots.getBoots(), maxBootCodeCount)
+	require.Len(t, boots.GetBoots(), statelog.MaxBootCodeCount)
 }
 
 func TestBootCodesSurviveRestarts(t *testing.T) {
@@ -93,13 +96,13 @@ func TestBootCodesSurviveRestarts(t *testing.T) {
 
 func FuzzIndexValue(f *testing.F) {
 	state := newSampleState(1)
-	boots := newBootTable()
-	f.Add(appendKeyState(nil, boots, &state, &keySummary{sequence: 1}))
-	f.Add(appendBlob(nil, &blob{referenceCount: 1, extents: []extent{{end: 10}}}))
+	boots := statelog.NewBootTable()
+	f.Add(statelog.AppendKeyState(nil, boots, &state, &statelog.Summary{Sequence: 1}))
+	f.Add(appendBlob(nil, &blob{referenceCount: 1, extents: []logrecord.Extent{{End: 10}}}))
 	f.Add((&checkpointRecord{boots: []Position{{1, 2}}}).encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if state, summary, err := decodeKeyState(value, boots); err == nil {
-			decoded, decodedSummary, err := decodeKeyState(appendKeyState(nil, boots, &state, &summary), boots)
+		if state, summary, err := statelog.DecodeKeyState(value, boots); err == nil {
+			decoded, decodedSummary, err := statelog.DecodeKeyState(statelog.AppendKeyState(nil, boots, &state, &summary), boots)
 			require.NoError(t, err)
 			require.Equal(t, state, decoded)
 			require.Equal(t, summary, decodedSummary)
@@ -117,61 +120,61 @@ func FuzzIndexValue(f *testing.F) {
 
 // FuzzStateRecord gives arbitrary bodies a valid header.
 func FuzzStateRecord(f *testing.F) {
-	for kind := stateRecordPut; kind <= stateRecordPadding; kind++ {
-		f.Add((&stateRecord{kind: kind, key: "key", replaced: 7, fragment: fragmentAddress{5, 40}}).appendTo(nil, 0)[recordHeaderBytes:])
+	for kind := statelog.KindPut; kind <= statelog.KindPadding; kind++ {
+		f.Add((&statelog.Record{Kind: kind, Key: "key", Replaced: 7, Fragment: statelog.FragmentAddress{Counter: 5, Offset: 40}}).AppendTo(nil, 0)[logrecord.HeaderBytes:])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		encoded := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(recordHeaderBytes+len(body))), body...)
-		binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoli))
-		var first, second stateRecord
-		if length, err := first.decode(encoded, 0); length == 0 || err != nil {
+		encoded := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(logrecord.HeaderBytes+len(body))), body...)
+		binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], diskio.Castagnoli))
+		var first, second statelog.Record
+		if length, err := first.Decode(encoded, 0); length == 0 || err != nil {
 			return
 		}
-		canonical := first.appendTo(nil, 9)
-		length, err := second.decode(canonical, 9)
+		canonical := first.AppendTo(nil, 9)
+		length, err := second.Decode(canonical, 9)
 		require.NoError(t, err)
-		require.Equal(t, canonical[:length], second.appendTo(nil, 9))
+		require.Equal(t, canonical[:length], second.AppendTo(nil, 9))
 	})
 }
 
 func buildSampleGroup(segmentID uint64) []byte {
 	var operations []*operation
 	for _, sample := range newSampleRecords() {
-		operations = append(operations, &operation{record: sample, encoded: sample.encode(nil)})
+		operations = append(operations, &operation{Record: sample, encoded: sample.Encode(nil)})
 	}
 	return (&logWriter{active: &segment{id: segmentID}}).buildGroup(nil, operations)
 }
 
 // FuzzGroup gives arbitrary records a valid group header.
 func FuzzGroup(f *testing.F) {
-	f.Add(bytes.TrimRight(buildSampleGroup(1)[groupHeaderBytes:], "\x00"), uint16(0))
+	f.Add(bytes.TrimRight(buildSampleGroup(1)[logrecord.GroupHeaderBytes:], "\x00"), uint16(0))
 	f.Fuzz(func(t *testing.T, records []byte, missingBytes uint16) {
-		file := append(make([]byte, groupHeaderBytes), records...)
-		header := groupHeader{start: logPosition{segment: 1}, length: uint32(len(file)) + uint32(missingBytes)}
-		operations, cause, err := decodeGroup(&groupReader{file: bytes.NewReader(file), segment: 1}, &header)
+		file := append(make([]byte, logrecord.GroupHeaderBytes), records...)
+		header := logrecord.GroupHeader{Start: logrecord.Position{Segment: 1}, Length: uint32(len(file)) + uint32(missingBytes)}
+		operations, cause, err := decodeGroup(&logrecord.GroupReader{File: bytes.NewReader(file), Segment: 1}, &header)
 		require.NoError(t, err)
-		length := uint32(groupHeaderBytes)
+		length := uint32(logrecord.GroupHeaderBytes)
 		for _, o := range operations {
 			if !o.isCorrupt {
 				length += o.location.Length
 			}
 		}
-		require.Equal(t, cause == nil, length == header.length)
+		require.Equal(t, cause == nil, length == header.Length)
 	})
 }
 
 func TestStaleGroupOfRecycledSegmentIsInvalid(t *testing.T) {
 	file := bytes.NewReader(buildSampleGroup(1))
-	header, isFound, err := (&groupReader{file: file, segment: 1}).findHeader(0)
+	header, isFound, err := (&logrecord.GroupReader{File: file, Segment: 1}).FindHeader(0)
 	require.NoError(t, err)
 	require.True(t, isFound)
-	recycled := &groupReader{file: file, segment: 2}
-	_, isFound, err = recycled.findHeader(0)
+	recycled := &logrecord.GroupReader{File: file, Segment: 2}
+	_, isFound, err = recycled.FindHeader(0)
 	require.NoError(t, err)
 	require.False(t, isFound)
 
 	// A torn write can leave a new header in front of stale records.
-	header.start.segment = 2
+	header.Start.Segment = 2
 	operations, cause, err := decodeGroup(recycled, &header)
 	require.NoError(t, err)
 	require.ErrorIs(t, cause, ErrCorrupt)

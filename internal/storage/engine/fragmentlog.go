@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // defaultMinSeparatedCount fragments of new keys justify a second sync. Those of overwrites do not: they
@@ -31,7 +32,7 @@ func (c *committer) separateFragments(operations []*operation) error {
 	}
 	group := w.beginGroup()
 	for index, o := range operations {
-		if prefetchRecords(operations[index:]); o.needsRecord() && o.hasFragmentBytes() {
+		if prefetchRecords(operations[index:]); o.needsRecord() && o.HasFragmentBytes() {
 			group, o.location = w.appendRecord(group, o.encoded)
 			o.isSeparated = true
 		}
@@ -50,8 +51,8 @@ func (c *committer) separateFragments(operations []*operation) error {
 // appendReference is appendRecord for a reference to target.
 func (w *logWriter) appendReference(group []byte, target protocol.Location) []byte {
 	start := len(group)
-	w.reference.kind, w.reference.target = recordReference, target
-	group = w.reference.appendTo(group)
+	w.reference.Kind, w.reference.Target = logrecord.KindReference, target
+	group = w.reference.AppendTo(group)
 	w.bindRecord(group, start)
 	return group
 }
@@ -60,11 +61,11 @@ func (w *logWriter) appendReference(group []byte, target protocol.Location) []by
 // before its reference was written, so an invalid one is damage and not a torn write.
 func (op *opener) resolveReferences(operations []*operation) (resolved []*operation, err error) {
 	for _, o := range operations {
-		if o.kind != recordReference {
+		if o.Kind != logrecord.KindReference {
 			resolved = append(resolved, o)
 			continue
 		}
-		target := o.target
+		target := o.Target
 		// A rebuild scans the segments that remain of the fragment log.
 		if op.store.releaseOperation(o); op.isRebuilding {
 			continue
@@ -86,10 +87,10 @@ func (op *opener) resolveReferences(operations []*operation) (resolved []*operat
 func (op *opener) readTarget(target protocol.Location) (o *operation, err error) {
 	reader := &op.targetReader
 	err = op.withSegmentFile(target.Segment, func(file vfs.File) error {
-		if reader.file = file; reader.segment != target.Segment {
-			reader.segment, reader.window = target.Segment, reader.window[:0]
+		if reader.File = file; reader.Segment != target.Segment {
+			reader.Segment, reader.Window = target.Segment, reader.Window[:0]
 		}
-		encoded, err := reader.read(target.Offset, target.Length)
+		encoded, err := reader.Read(target.Offset, target.Length)
 		if err == nil {
 			o, _, err = decodeOperation(encoded, target)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		Directory: testDirectory, FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
-		CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * blockBytes,
+		CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * diskio.BlockBytes,
 		GracePeriod: 10 * time.Millisecond, CheckpointInterval: 10 * time.Millisecond,
 	}
 }

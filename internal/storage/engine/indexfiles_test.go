@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/storage/engine/indexdb"
 )
 
 func TestIndexTableOutlivesTheIteratorsOfAFencedInstance(t *testing.T) {
@@ -15,13 +17,13 @@ func TestIndexTableOutlivesTheIteratorsOfAFencedInstance(t *testing.T) {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	iterator, err := s.index.newIterator([]byte{tableListable}, []byte{tableListable + 1})
+	iterator, err := s.index.NewIterator([]byte{indexdb.TableListable}, []byte{indexdb.TableListable + 1})
 	require.NoError(t, err)
-	s.index.current.fence(syscall.ENOSPC)
-	require.NoError(t, s.index.makeWritable())
-	_ = newFencedFS(s.index.current).Remove(path) // Pebble also removes it, but asynchronously.
+	s.index.Current.Fence(syscall.ENOSPC)
+	require.NoError(t, s.index.MakeWritable())
+	_ = indexdb.NewFencedFS(s.index.Current).Remove(path) // Pebble also removes it, but asynchronously.
 	_, err = fileSystem.Stat(path)
-	require.NoError(t, iterator.close())
+	require.NoError(t, iterator.Close())
 	require.NoError(t, err)
 	waitUntil(t, "the removal of the table", func() bool {
 		_, err := fileSystem.Stat(path)

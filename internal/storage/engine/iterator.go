@@ -5,6 +5,9 @@ import (
 	"sync"
 
 	"github.com/google/btree"
+
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // unindexedKeys holds the keys of one generation that the index lacks, or has in the other table. They
@@ -38,7 +41,7 @@ type KeyIterator struct {
 	store         *Store
 	isListingOnly bool
 	// tables has one iterator per state table, all of the same snapshot.
-	tables []*indexIterator
+	tables []*indexdb.Iterator
 	// unindexed holds the keys that the snapshot may lack or have in another table.
 	unindexed []*btree.BTreeG[string]
 	// lowerBound is the least key that Next may return.
@@ -52,13 +55,13 @@ type KeyIterator struct {
 
 // NewKeyIterator returns an iterator whose first key is the least one at or after start.
 func (s *Store) NewKeyIterator(start string) (*KeyIterator, error) {
-	return s.newKeyIterator(start, tableListable, tableUnlisted)
+	return s.newKeyIterator(start, indexdb.TableListable, indexdb.TableUnlisted)
 }
 
 // NewListingIterator is NewKeyIterator for the keys with KeyState.IsListed. It does not pay for
 // skipping the others.
 func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
-	return s.newKeyIterator(start, tableListable)
+	return s.newKeyIterator(start, indexdb.TableListable)
 }
 
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
@@ -69,11 +72,11 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 		unindexed[c.unindexed] = c.unindexed.keys
 	}
 	for _, table := range tables {
-		var iterator *indexIterator
-		if iterator, i.err = s.index.newIterator([]byte{table}, []byte{table + 1}); i.err != nil {
+		var iterator *indexdb.Iterator
+		if iterator, i.err = s.index.NewIterator([]byte{table}, []byte{table + 1}); i.err != nil {
 			break
 		}
-		iterator.table = table
+		iterator.Table = table
 		i.tables = append(i.tables, iterator)
 	}
 	s.mutex.Unlock()
@@ -91,13 +94,13 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 
 // Seek makes the next key the least one at or after start.
 func (i *KeyIterator) Seek(start string) {
-	indexKey := appendStateKey(i.seekKey[:0], 0, start)
+	indexKey := indexdb.AppendKey(i.seekKey[:0], 0, start)
 	// An iterator is at its least key at or after lowerBound, so a short forward seek may not move it.
 	isForward := i.lowerBound != "" && start >= i.lowerBound
 	i.lowerBound, i.seekKey = start, indexKey
 	for _, iterator := range i.tables {
-		if i.err = errors.Join(i.err, iterator.getError()); i.err == nil {
-			if indexKey[0] = iterator.table; !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
+		if i.err = errors.Join(i.err, iterator.GetError()); i.err == nil {
+			if indexKey[0] = iterator.Table; !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
 				iterator.SeekGE(indexKey)
 			}
 		}
@@ -139,8 +142,8 @@ func (i *KeyIterator) ReadItem(key string) (Item, bool) {
 	return item, err == nil && i.isVisible(summary)
 }
 
-func (i *KeyIterator) isVisible(summary keySummary) bool {
-	return summary.exists() && (summary.isListable || !i.isListingOnly)
+func (i *KeyIterator) isVisible(summary statelog.Summary) bool {
+	return summary.Exists() && (summary.IsListable || !i.isListingOnly)
 }
 
 func (i *KeyIterator) findLeastKey() (key string, isFound bool) {
@@ -154,7 +157,7 @@ func (i *KeyIterator) findLeastKey() (key string, isFound bool) {
 	}
 	for _, iterator := range i.tables {
 		if !iterator.Valid() {
-			i.err = errors.Join(i.err, iterator.getError())
+			i.err = errors.Join(i.err, iterator.GetError())
 		} else if !isFound || string(iterator.Key()[1:]) < key {
 			key, isFound = string(iterator.Key()[1:]), true
 		}
@@ -165,7 +168,7 @@ func (i *KeyIterator) findLeastKey() (key string, isFound bool) {
 // Close releases the iterator, and returns the error that ended the iteration, if any.
 func (i *KeyIterator) Close() error {
 	for _, iterator := range i.tables {
-		if err := iterator.close(); i.err == nil {
+		if err := iterator.Close(); i.err == nil {
 			i.err = err
 		}
 	}

@@ -6,10 +6,11 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // TableBytesPerKey bounds the memory of a growing key table.
-const TableBytesPerKey = tableEntryBytes * 100 / resizedLoadPercent
+const TableBytesPerKey = statelog.TableBytesPerKey
 
 const (
 	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it, so that a store at its limit
@@ -30,20 +31,20 @@ func (s *Store) refuseExcessKeys(operations []*operation) {
 	}
 	added := make(map[*entry]bool)
 	for _, o := range operations {
-		if o.err != nil || o.entry == nil || o.entry.summary.exists() || added[o.entry] {
+		if o.err != nil || o.entry == nil || o.entry.summary.Exists() || added[o.entry] {
 			continue
 		}
 		limit := maxKeyCount
-		switch o.mutation.Kind {
+		switch o.Mutation.Kind {
 		case protocol.MutationLand:
 		case protocol.MutationConfirm, protocol.MutationDropFragment, protocol.MutationForget, protocol.MutationMarkDamaged:
 			continue
 		default:
 			limit += maxKeyCount / keySlackDivisor
 		}
-		if belongsToUpload(o.key) {
+		if belongsToUpload(o.Key) {
 			limit = maxKeyCount + 2*maxKeyCount/keySlackDivisor
-		} else if object.IsCatalogKey(o.key) {
+		} else if object.IsCatalogKey(o.Key) {
 			limit = maxKeyCount + 2*maxKeyCount/keySlackDivisor + catalogKeyAllowance
 		}
 		if o.isRequired || keyCount+int64(len(added)) < limit {

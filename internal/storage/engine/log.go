@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const (
@@ -26,11 +28,11 @@ type logWriter struct {
 	active *segment
 	file   vfs.File
 	offset uint32
-	// previous is where the log ended when active was begun, or noPredecessor.
-	previous logPosition
+	// previous is where the log ended when active was begun, or NoPredecessor.
+	previous logrecord.Position
 	buffer   []byte
 	// reference is scratch space for appendReference.
-	reference record
+	reference logrecord.Record
 }
 
 // appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
@@ -51,9 +53,9 @@ func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) 
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
-	call := s.monitor.beginCall()
-	err := writeAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
-	s.monitor.endCall(call)
+	call := s.monitor.BeginCall()
+	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
+	s.monitor.EndCall(call)
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -64,7 +66,7 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 		err = fmt.Errorf("append to segment=%016x at offset=%d: %w", w.active.id, w.offset, err)
 		// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
 		// header keeps a restart from reporting it as durable.
-		_, _ = w.file.WriteAt(make([]byte, groupHeaderBytes), int64(w.offset))
+		_, _ = w.file.WriteAt(make([]byte, logrecord.GroupHeaderBytes), int64(w.offset))
 		s.sealFailedSegment(w)
 		return err
 	}
@@ -83,31 +85,12 @@ func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
 	if w != &s.committer.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk.isLow {
 		return 0
 	}
-	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (blockBytes - 1)
-}
-
-// writeAndSync starts the writeback of each chunk of data while it copies the next one. A chunk ends at a
-// multiple of chunkBytes in the file, because only an aligned write gets a folio of its size in the page cache.
-func writeAndSync(file vfs.File, data []byte, offset, chunkBytes int64) error {
-	for {
-		chunk := data
-		if int64(len(data)) > chunkBytes {
-			chunk = data[:chunkBytes-offset%chunkBytes]
-		}
-		if _, err := file.WriteAt(chunk, offset); err != nil {
-			return err
-		}
-		if data = data[len(chunk):]; len(data) == 0 {
-			return file.SyncData()
-		}
-		startWriteback(file, offset, int64(len(chunk)))
-		offset += int64(len(chunk))
-	}
+	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (diskio.BlockBytes - 1)
 }
 
 func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) []byte {
 	group := w.beginGroup()
-	for encoded := range splitEncodings(appliedRecords) {
+	for encoded := range logrecord.SplitEncodings(appliedRecords) {
 		group, _ = w.appendRecord(group, encoded)
 	}
 	for index, o := range operations {
@@ -121,7 +104,7 @@ func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) [
 }
 
 func (w *logWriter) beginGroup() []byte {
-	return append(w.buffer[:0], make([]byte, groupHeaderBytes)...)
+	return append(w.buffer[:0], make([]byte, logrecord.GroupHeaderBytes)...)
 }
 
 // appendRecord binds the checksum of the record to the location that it returns.
@@ -134,14 +117,14 @@ func (w *logWriter) appendRecord(group, encoded []byte) ([]byte, protocol.Locati
 // bindRecord takes the index of the last record of group.
 func (w *logWriter) bindRecord(group []byte, start int) protocol.Location {
 	location := protocol.Location{Segment: w.active.id, Offset: w.offset + uint32(start), Length: uint32(len(group) - start)}
-	bindChecksum(group[start:], location)
+	logrecord.BindChecksum(group[start:], location)
 	return location
 }
 
 func (w *logWriter) finishGroup(group []byte) []byte {
-	header := groupHeader{logPosition{w.active.id, w.offset}, uint32(len(group)), w.previous}
-	header.encode(group)
-	w.buffer = append(group, make([]byte, alignToBlock(header.length)-header.length)...)
+	header := logrecord.GroupHeader{Start: logrecord.Position{Segment: w.active.id, Offset: w.offset}, Length: uint32(len(group)), Previous: w.previous}
+	header.Encode(group)
+	w.buffer = append(group, make([]byte, diskio.AlignToBlock(header.Length)-header.Length)...)
 	return w.buffer
 }
 
@@ -169,7 +152,7 @@ func (s *Store) beginSegment(w *logWriter) error {
 	s.capacity.checkFreeSpace()
 	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = syncDirectory(s.fs, s.segments.directory); err != nil {
+		if err = diskio.SyncDirectory(s.fs, s.segments.directory); err != nil {
 			err = errors.Join(err, file.Close())
 		}
 	}
@@ -185,7 +168,7 @@ func (s *Store) beginSegment(w *logWriter) error {
 	defer s.mutex.Unlock()
 	s.space.registerSegment(g)
 	if w.active, w.offset = g, 0; w == &s.committer.log {
-		w.previous = s.applied.logPosition
+		w.previous = s.applied.Position
 	}
 	return nil
 }
@@ -217,12 +200,4 @@ func (s *Store) sealFailedSegment(w *logWriter) {
 	if isUnused {
 		s.space.deleteSegmentFile(g.id)
 	}
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

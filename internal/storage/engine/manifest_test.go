@@ -15,11 +15,13 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
 )
 
 func readManifest(t *testing.T, s *Store) (name, content string) {
 	name, markerErr := atomicfs.ReadMarker(s.fs, s.index.Directory, "manifest")
-	content, _, err := directory{s.fs, s.index.Directory}.readFile(name)
+	content, _, err := diskio.Directory{FS: s.fs, Path: s.index.Directory}.ReadFile(name)
 	require.NoError(t, errors.Join(markerErr, err))
 	return name, content
 }
@@ -33,8 +35,8 @@ func TestCorruptManifestIsDistinguishedFromATornOne(t *testing.T) {
 	name, content := readManifest(t, s)
 	require.Greater(t, len(content), len(earlier))
 	verifyContent := func(content string) error {
-		require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(name, content))
-		return s.index.verifyManifest()
+		require.NoError(t, diskio.Directory{FS: s.fs, Path: s.index.Directory}.WriteFile(name, content))
+		return s.index.VerifyManifest()
 	}
 	require.NoError(t, verifyContent(earlier+strings.Repeat("\x00", len(content)-len(earlier))))
 	for offset := range len(content) {
@@ -88,7 +90,7 @@ func TestTruncatedManifestLosesNoFragment(t *testing.T) {
 				require.NoError(t, s.Close())
 				laterName, _ := readManifest(t, s)
 				require.Equal(t, manifestName, laterName)
-				require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(manifestName, earlier))
+				require.NoError(t, diskio.Directory{FS: s.fs, Path: s.index.Directory}.WriteFile(manifestName, earlier))
 
 				s = openStoppedStore(t, options)
 				requireVersion(t, s, "key", 1, 1000)
@@ -103,14 +105,14 @@ func TestTruncatedManifestLosesNoFragment(t *testing.T) {
 }
 
 func TestReadErrorInAnUnlistedTableRebuildsTheIndex(t *testing.T) {
-	const tableName = "999999" + indexTableSuffix
+	const tableName = "999999" + indexdb.IndexTableSuffix
 	for _, version := range []format.Version{format.Version2, format.Version3} {
 		options := newManualOptions(vfs.NewMem())
 		options.InitialFormat = version
 		s := openStore(t, options)
 		writeVersion(t, s, "key", 1, 1000)
 		require.NoError(t, s.Close())
-		require.NoError(t, directory{s.fs, s.index.Directory}.writeFile(tableName, strings.Repeat("x", 4096)))
+		require.NoError(t, diskio.Directory{FS: s.fs, Path: s.index.Directory}.WriteFile(tableName, strings.Repeat("x", 4096)))
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableName) {
 				return syscall.EIO
@@ -128,7 +130,7 @@ func TestReadErrorInAnUnlistedTableRebuildsTheIndex(t *testing.T) {
 type tableKeepingFS struct{ vfs.FS }
 
 func (f tableKeepingFS) Remove(path string) error {
-	if strings.HasSuffix(path, indexTableSuffix) {
+	if strings.HasSuffix(path, indexdb.IndexTableSuffix) {
 		return nil
 	}
 	return f.FS.Remove(path)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 func TestMembershipFieldsOfMutationsAreLogged(t *testing.T) {
@@ -13,8 +14,8 @@ func TestMembershipFieldsOfMutationsAreLogged(t *testing.T) {
 	commit.JoinEpoch = 300
 	forget := protocol.Mutation{Kind: protocol.MutationForget, State: protocol.State{ID: newStateID(1)}, KeepsFragments: true}
 	for _, expected := range []protocol.Mutation{commit, forget} {
-		var decoded record
-		require.NoError(t, decoded.decode((&record{kind: recordMutation, key: "key", mutation: expected}).encode(nil)))
-		require.Equal(t, expected, decoded.mutation)
+		var decoded logrecord.Record
+		require.NoError(t, decoded.Decode((&logrecord.Record{Kind: logrecord.KindMutation, Key: "key", Mutation: expected}).Encode(nil)))
+		require.Equal(t, expected, decoded.Mutation)
 	}
 }

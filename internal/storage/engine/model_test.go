@@ -13,6 +13,9 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
@@ -201,9 +204,9 @@ func readModel(t testing.TB, s *Store) *model {
 	return actual
 }
 
-func (m *model) selectKeys(isSelected func(key string, summary keySummary) bool) (keys []string) {
+func (m *model) selectKeys(isSelected func(key string, summary statelog.Summary) bool) (keys []string) {
 	for _, key := range slices.Sorted(maps.Keys(m.states)) {
-		if isSelected(key, summarizeState(m.states[key], 0, 0)) {
+		if isSelected(key, statelog.SummarizeState(m.states[key], 0, 0)) {
 			keys = append(keys, key)
 		}
 	}
@@ -214,18 +217,18 @@ func (m *model) selectKeys(isSelected func(key string, summary keySummary) bool)
 func (m *model) requireScans(t testing.TB, s *Store) {
 	t.Helper()
 	iterator, err := s.NewKeyIterator("")
-	require.Equal(t, m.selectKeys(func(string, keySummary) bool { return true }), collectKeys(t, iterator, err))
+	require.Equal(t, m.selectKeys(func(string, statelog.Summary) bool { return true }), collectKeys(t, iterator, err))
 	iterator, err = s.NewListingIterator("bucket/1")
-	require.Equal(t, m.selectKeys(func(key string, summary keySummary) bool { return summary.isListable && key >= "bucket/1" }),
+	require.Equal(t, m.selectKeys(func(key string, summary statelog.Summary) bool { return summary.IsListable && key >= "bucket/1" }),
 		collectKeys(t, iterator, err))
 	for partition := range protocol.PartitionID(modelPartitionCount) {
 		m.requireUsage(t, s, partition)
 		requireSettledKeys(t, s, partition)
 		stats := s.GetPartitionStats(partition)
 		counts := []int64{stats.KeyCount, stats.NeedsRepairCount, stats.ReclaimableCount}
-		for filter := range filterCount {
-			expected := m.selectKeys(func(key string, summary keySummary) bool {
-				return getModelPartition(key) == partition && summary.matches[filter]
+		for filter := range statelog.FilterCount {
+			expected := m.selectKeys(func(key string, summary statelog.Summary) bool {
+				return getModelPartition(key) == partition && summary.Matches[filter]
 			})
 			actual, _ := scanKeys(t, s, partition, filter, Position{}, 4)
 			require.ElementsMatch(t, expected, actual, "partition=%d filter=%d", partition, filter)
@@ -282,7 +285,7 @@ func requireNoLeak(t testing.TB, s *Store) {
 	iterator, err := s.NewKeyIterator("")
 	for _, key := range collectKeys(t, iterator, err) {
 		o := newOperation(len(key))
-		o.kind, o.key = recordPurge, key
+		o.Kind, o.Key = logrecord.KindPurge, key
 		batch.submit(s, o)
 	}
 	require.NoError(t, batch.wait())
@@ -293,11 +296,11 @@ func requireNoLeak(t testing.TB, s *Store) {
 		return s.space.liveBytes == 0 && s.space.fileBytes <= s.options.SegmentBytes && len(s.space.free) == 0 &&
 			len(s.blobs) == 0 && len(s.releases) == 0 && len(s.checkpointer.dirty.unindexed.keys) == 0 && !s.checkpointer.dirty.isScheduled && s.checkpointer.unfinished == nil
 	})
-	tableKeyCount, _ := s.states.measureTables()
+	tableKeyCount, _ := s.states.MeasureTables()
 	require.Zero(t, tableKeyCount)
-	require.Zero(t, s.states.getCommitted().liveBytes)
-	for _, table := range []byte{tableBlob, tableListable, tableUnlisted, tableRelease, tableSegment} {
-		require.NoError(t, s.index.visitTable(table, func(key, _ []byte) error { return fmt.Errorf("table=%c still has key=%q", table, key) }))
+	require.Zero(t, s.states.GetCommitted().LiveBytes)
+	for _, table := range []byte{indexdb.TableBlob, indexdb.TableListable, indexdb.TableUnlisted, indexdb.TableRelease, indexdb.TableSegment} {
+		require.NoError(t, s.index.VisitTable(table, func(key, _ []byte) error { return fmt.Errorf("table=%c still has key=%q", table, key) }))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
 )
 
 func TestStalledDiskGetsNoNonBlockingReads(t *testing.T) {
@@ -36,7 +37,7 @@ func TestStalledDiskGetsNoNonBlockingReads(t *testing.T) {
 		return count
 	}
 	file := *s.segments.cloneIndex()[item.State.Fragments[0].Location.Segment].file.Load()
-	if readWithoutWaiting(file.Fd(), make([]byte, 1), 0) < 0 {
+	if diskio.ReadWithoutWaiting(file.Fd(), make([]byte, 1), 0) < 0 {
 		t.Skip("the file system of the temporary directory has no non-blocking reads")
 	}
 	waitUntil(t, "non-blocking reads", func() bool { return countReads() == 2 })
@@ -48,16 +49,4 @@ func TestStalledDiskGetsNoNonBlockingReads(t *testing.T) {
 		waitUntil(t, "the end of non-blocking reads", func() bool { return countReads() == 0 })
 	}()
 	waitUntil(t, "non-blocking reads after the stall", func() bool { return countReads() == 2 })
-}
-
-func TestStalledCallBoundsTheMissesOfThePageCache(t *testing.T) {
-	var m callMonitor
-	require.True(t, m.admitRead())
-	call, missCount := m.beginCall(), 0
-	for ; m.admitRead(); missCount++ {
-		require.Less(t, missCount, 2*maxPeriodMissCount)
-		m.missCount.Add(1)
-	}
-	m.endCall(call)
-	require.True(t, m.admitRead())
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // PutRecord sets a named record, in order with mutations, like Submit. An empty value deletes it.
@@ -19,7 +20,7 @@ func (s *Store) PutRecord(name string, value []byte, completion Completion) erro
 			ErrInvalid, len(name), diskformat.MaxKeyLength, len(value), MaxRecordBytes)
 	}
 	o := newOperation(len(name) + len(value))
-	o.kind, o.key, o.data, o.completion = recordNamed, name, value, completion
+	o.Kind, o.Key, o.Data, o.completion = logrecord.KindNamed, name, value, completion
 	return s.enqueue(o, controlQueueBytes)
 }
 

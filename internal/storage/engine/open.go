@@ -1,13 +1,11 @@
 package engine
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"syscall"
 
-	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
 )
 
 // Recovery describes what Open found.
@@ -19,6 +17,8 @@ type Recovery struct {
 	Damage error
 	// MayLackMarkers says that Damage is not limited to fragments. The store then has no named records.
 	MayLackMarkers bool
+	// HasResumedRebuild says that Open has continued a rebuild of the index that a crash had interrupted.
+	HasResumedRebuild bool
 	// ReplayedRecordCount is the number of log records after the last checkpoint.
 	ReplayedRecordCount int
 }
@@ -40,24 +40,24 @@ func openStopped(options Options) (*Store, error) {
 		return nil, err
 	}
 	if options.InjectFault != nil {
-		options.FS = wrapWithFaults(options.FS, options.InjectFault)
+		options.FS = diskio.WrapWithFaults(options.FS, options.InjectFault)
 	}
-	root := directory{options.FS, options.Directory}
-	if err := createDirectory(root.fs, root.path); err != nil {
-		return nil, fmt.Errorf("create directory=%q: %w", root.path, err)
+	root := diskio.Directory{FS: options.FS, Path: options.Directory}
+	if err := diskio.CreateDirectory(root.FS, root.Path); err != nil {
+		return nil, fmt.Errorf("create directory=%q: %w", root.Path, err)
 	}
 	disableWrites := func(cause error) {
-		options.Logger.Warn("opening the store read-only", "directory", root.path, "cause", cause.Error())
-		options.FS = newReadOnlyFS(options.FS)
-		root.fs = options.FS
+		options.Logger.Warn("opening the store read-only", "directory", root.Path, "cause", cause.Error())
+		options.FS = diskio.NewReadOnlyFS(options.FS)
+		root.FS = options.FS
 	}
-	lock, err := root.fs.Lock(root.getPath(lockFileName))
+	lock, err := root.FS.Lock(root.GetPath(lockFileName))
 	if options.AllowsReadOnly && errors.Is(err, syscall.EROFS) {
 		disableWrites(err)
-		lock, err = root.fs.Lock(root.getPath(lockFileName))
+		lock, err = root.FS.Lock(root.GetPath(lockFileName))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.path, err)
+		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.Path, err)
 	}
 	options.scaleSegments()
 	s, err := recoverStore(options, root, nil)
@@ -65,11 +65,11 @@ func openStopped(options Options) (*Store, error) {
 		s, err = recoverStore(options, root, &holePuncher{offsets: make(map[uint64]uint32)})
 	}
 	if errors.Is(err, ErrIndexDamaged) {
-		if err = root.restartRebuild(err); err == nil {
+		if err = restartRebuild(root, err); err == nil {
 			s, err = recoverStore(options, root, nil)
 		}
 	}
-	if options.AllowsReadOnly && isDiskFailure(err) {
+	if options.AllowsReadOnly && diskio.IsDiskFailure(err) {
 		disableWrites(err)
 		// %v hides ErrIndexDamaged, for which the caller would repeat Open.
 		if s, err = recoverStore(options, root, nil); err != nil {
@@ -77,10 +77,11 @@ func openStopped(options Options) (*Store, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.path, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.Path, err), lock.Close())
 	}
 	if s.recovery.Damage != nil {
-		options.Logger.Warn("the store was recovered from damage", "directory", root.path, "cause", s.recovery.Damage.Error(), "may_lack_markers", s.recovery.MayLackMarkers)
+		options.Logger.Warn("the store was recovered from damage", "directory", root.Path, "cause", s.recovery.Damage.Error(),
+			"may_lack_markers", s.recovery.MayLackMarkers, "resumed_rebuild", s.recovery.HasResumedRebuild)
 	}
 	s.lock, s.opener = lock, nil
 	return s, nil
@@ -92,7 +93,7 @@ func (s *Store) GetRecovery() Recovery { return s.recovery }
 // errNoCheckpointSpace ends a recovery that has decoded the whole log, and is to be repeated with a holePuncher.
 var errNoCheckpointSpace = errors.New("the disk lacks the space for a checkpoint")
 
-func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Store, err error) {
+func recoverStore(options Options, root diskio.Directory, puncher *holePuncher) (_ *Store, err error) {
 	s := newStore(options, root)
 	s.opener.puncher = puncher
 	defer func() {
@@ -100,28 +101,29 @@ func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Sto
 			s.closeFiles()
 		}
 	}()
-	version, err := root.readFormat()
+	version, err := readFormat(root)
 	if err != nil {
 		return nil, err
 	}
 	s.recovery.IsNew = version == 0
 	s.format.Store(uint32(version))
 	var rebuildCause string
-	if rebuildCause, s.opener.isRebuilding, err = root.readFile(rebuildFileName); err != nil {
+	if rebuildCause, s.opener.isRebuilding, err = root.ReadFile(rebuildFileName); err != nil {
 		return nil, err
 	}
 	if s.opener.isRebuilding {
 		s.opener.noteFragmentDamage("rebuilt from the segments: %s", rebuildCause)
-		if s.opener.salvagedLogs, err = root.listSalvagedLogs(); err != nil {
+		if s.opener.salvagedLogs, err = listSalvagedLogs(root); err != nil {
 			return nil, err
 		}
 		s.opener.rebuildProgress = s.opener.salvagedLogs[len(s.opener.salvagedLogs)-1].progress
+		s.recovery.HasResumedRebuild = s.opener.rebuildProgress != 0
 	}
 	if err := s.opener.prepareDirectories(); err != nil {
 		return nil, err
 	}
 	if err := s.opener.loadState(); err != nil {
-		if isDiskFailure(err) || errors.Is(err, ErrUnknownFormat) {
+		if diskio.IsDiskFailure(err) || errors.Is(err, ErrUnknownFormat) {
 			return nil, err
 		}
 		return nil, fmt.Errorf("%w: %v", ErrIndexDamaged, err)
@@ -129,21 +131,7 @@ func recoverStore(options Options, root directory, puncher *holePuncher) (_ *Sto
 	return s, s.opener.finishRecovery()
 }
 
-// isDiskFailure reports whether err is a failed system call, which says nothing about the stored data.
-func isDiskFailure(err error) bool {
-	var errno syscall.Errno
-	return errors.As(err, new(injectedError)) || (errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist))
-}
-
-// visitNumericTable is visitTable for a table whose keys come from formatNumericKey.
-func (x *index) visitNumericTable(table byte, visit func(id uint64, value *diskformat.Reader)) error {
-	return x.visitTable(table, func(key, value []byte) error {
-		reader := diskformat.NewReader(value)
-		if len(key) != 8 {
-			reader.Fail("key_length=%d", len(key))
-		} else {
-			visit(binary.BigEndian.Uint64(key), &reader)
-		}
-		return finishDecoding(&reader, "index table "+string(table))
-	})
+func (s *Store) isReadOnly() bool {
+	_, isReadOnly := s.fs.(diskio.ReadOnlyFS)
+	return isReadOnly
 }

@@ -5,6 +5,9 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // opener holds the state of one attempt to recover a store. It runs on the goroutine of Open, before any other has started.
@@ -19,8 +22,8 @@ type opener struct {
 	rebuildProgress int64
 	// salvagesOnlyFragments says that a rebuild is reading records of which it lacks nothing but the fragments.
 	salvagesOnlyFragments bool
-	salvaged              map[blobID]*salvagedBlob
-	targetReader          groupReader
+	salvaged              map[logrecord.BlobID]*salvagedBlob
+	targetReader          logrecord.GroupReader
 	// puncher is nil unless the disk has lacked the space for a checkpoint.
 	puncher *holePuncher
 }
@@ -39,18 +42,18 @@ func (op *opener) prepareDirectories() error {
 	s := op.store
 	beginsRebuild := op.isRebuilding && op.rebuildProgress == 0
 	if beginsRebuild {
-		err := errors.Join(s.root.moveDirectory(indexDirectoryName, damagedIndexDirectoryName), s.root.moveDirectory(stateDirectoryName, salvagedStateDirectoryName))
+		err := errors.Join(s.root.MoveDirectory(indexDirectoryName, damagedIndexDirectoryName), s.root.MoveDirectory(stateDirectoryName, salvagedStateDirectoryName))
 		if err != nil {
 			return err
 		}
 	}
 	if s.recovery.IsNew || beginsRebuild {
-		if err := errors.Join(s.fs.RemoveAll(s.index.Directory), s.fs.RemoveAll(s.states.log.path)); err != nil {
+		if err := errors.Join(s.fs.RemoveAll(s.index.Directory), s.fs.RemoveAll(s.states.Log.Path)); err != nil {
 			return err
 		}
 	}
-	for _, path := range []string{s.index.Directory, s.states.log.path, s.segments.directory} {
-		if err := createDirectory(s.fs, path); err != nil {
+	for _, path := range []string{s.index.Directory, s.states.Log.Path, s.segments.directory} {
+		if err := diskio.CreateDirectory(s.fs, path); err != nil {
 			return err
 		}
 	}
@@ -58,20 +61,20 @@ func (op *opener) prepareDirectories() error {
 		return nil
 	}
 	// A process crash may have left entries that are not yet durable.
-	return errors.Join(syncDirectory(s.fs, s.root.path), syncDirectory(s.fs, s.segments.directory))
+	return errors.Join(diskio.SyncDirectory(s.fs, s.root.Path), diskio.SyncDirectory(s.fs, s.segments.directory))
 }
 
 func (op *opener) loadState() error {
 	s := op.store
-	if err := s.index.verifyManifest(); err != nil {
+	if err := s.index.VerifyManifest(); err != nil {
 		return err
 	}
 	// An existing index is read-only until the log tail has been decoded.
-	if err := s.index.open(!s.recovery.IsNew && !op.isRebuilding); err != nil {
+	if err := s.index.Open(!s.recovery.IsNew && !op.isRebuilding); err != nil {
 		return err
 	}
 	var header checkpointRecord
-	isFound, err := s.index.get([]byte{tableCheckpoint}, header.decode)
+	isFound, err := s.index.Get([]byte{indexdb.TableCheckpoint}, header.decode)
 	switch {
 	case err != nil:
 		return err
@@ -86,9 +89,9 @@ func (op *opener) loadState() error {
 	case !s.recovery.IsNew && !op.isRebuilding:
 		return errors.New("it has no checkpoint record")
 	}
-	var unlisted *logPosition
-	if s.index.isReadOnly() {
-		if unlisted, err = findUnlistedCheckpoint(s.index, s.applied.logPosition); err != nil {
+	var unlisted *logrecord.Position
+	if s.index.IsReadOnly() {
+		if unlisted, err = findUnlistedCheckpoint(s.index, s.applied.Position); err != nil {
 			return err
 		}
 	}
@@ -97,13 +100,13 @@ func (op *opener) loadState() error {
 	}
 	switch {
 	case op.isRebuilding && header.states != nil:
-		if err = s.states.load(*header.states, s.keyCounts[FilterAll]); err == nil {
+		if err = s.states.Load(*header.states, s.keyCounts[FilterAll]); err == nil {
 			err = op.salvageMarkers()
 		}
 	case op.isRebuilding:
 		err = op.salvageMarkers()
 	case header.states != nil:
-		err = s.states.load(*header.states, s.keyCounts[FilterAll])
+		err = s.states.Load(*header.states, s.keyCounts[FilterAll])
 	case isFound:
 		err = op.convertIndex(&header)
 	}
@@ -119,7 +122,7 @@ func (op *opener) loadState() error {
 func (op *opener) loadSegments() error {
 	s := op.store
 	liveBytes := make(map[uint64]int64)
-	if err := s.index.visitNumericTable(tableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
+	if err := s.index.VisitNumericTable(indexdb.TableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.segments.directory)
@@ -127,7 +130,7 @@ func (op *opener) loadSegments() error {
 		return err
 	}
 	for _, name := range names {
-		id, isSegment := parseNumberedName(name, segmentSuffix)
+		id, isSegment := diskio.ParseNumberedName(name, segmentSuffix)
 		if !isSegment {
 			continue
 		}
@@ -150,11 +153,11 @@ func (op *opener) loadSegments() error {
 		s.space.registerSegment(g)
 		s.space.noteMissingSegment(g)
 	}
-	lastID := s.applied.segment
+	lastID := s.applied.Segment
 	for id := range s.segments.byID {
 		lastID = max(lastID, id)
 	}
-	s.lastSegmentCounter.Store(getCounter(lastID))
+	s.lastSegmentCounter.Store(logrecord.GetSegmentCounter(lastID))
 	return nil
 }
 
@@ -162,17 +165,17 @@ func (op *opener) loadTables() error {
 	s := op.store
 	return errors.Join(
 		op.loadUsage(),
-		s.index.visitNumericTable(tablePartition, func(id uint64, value *diskformat.Reader) {
+		s.index.VisitNumericTable(indexdb.TablePartition, func(id uint64, value *diskformat.Reader) {
 			p := s.getPartition(protocol.PartitionID(id))
 			readPartition(value, p)
 			for filter, count := range p.keyCounts {
 				s.keyCounts[filter] += count
 			}
 		}),
-		s.index.visitNumericTable(tableRelease, func(id uint64, value *diskformat.Reader) {
-			s.releases[blobID(id)] = release{count: value.ReadUvarint()}
+		s.index.VisitNumericTable(indexdb.TableRelease, func(id uint64, value *diskformat.Reader) {
+			s.releases[logrecord.BlobID(id)] = release{count: value.ReadUvarint()}
 		}),
-		s.index.visitTable(tableNamed, func(name, value []byte) error {
+		s.index.VisitTable(indexdb.TableNamed, func(name, value []byte) error {
 			s.named[string(name)] = append([]byte(nil), value...)
 			return nil
 		}))
@@ -185,7 +188,7 @@ func (op *opener) finishRecovery() error {
 	if s.isReadOnly() && !s.recovery.MayLackMarkers {
 		return nil
 	}
-	if err := s.states.removeUnusedFiles(); err != nil {
+	if err := s.states.RemoveUnusedFiles(); err != nil {
 		return err
 	}
 	if op.puncher == nil && !s.recovery.IsNew && !op.isRebuilding && op.lacksCheckpointSpace() {
@@ -197,7 +200,7 @@ func (op *opener) finishRecovery() error {
 		}
 	} else if !s.recovery.IsNew && !op.isRebuilding {
 		// On a disk without any free space, the read-only index serves until a checkpoint succeeds.
-		if err := s.index.makeWritable(); err != nil {
+		if err := s.index.MakeWritable(); err != nil {
 			s.logFailure("the index is read-only", err)
 		}
 		return nil
@@ -214,10 +217,10 @@ func (op *opener) finishRecovery() error {
 	}
 	if wasRebuilding {
 		// The rebuild of an unconverted store has converted it.
-		if err := s.root.writeFormat(s.GetFormat()); err != nil {
+		if err := writeFormat(s.root, s.GetFormat()); err != nil {
 			return err
 		}
-		return s.root.finishRebuild()
+		return finishRebuild(s.root)
 	}
 	return nil
 }

@@ -12,6 +12,9 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // Limits on arguments.
@@ -19,25 +22,24 @@ const (
 	// MaxPieceBytes bounds Upload.Data.
 	MaxPieceBytes = 2 << 20
 	// MaxPieceCount bounds the pieces of one fragment.
-	MaxPieceCount = maxExtentCount
+	MaxPieceCount = logrecord.MaxExtentCount
 	// MaxSourceCount bounds Upload.Sources.
 	MaxSourceCount = 10_000
 	// MaxRecordBytes bounds the value of a named record.
 	MaxRecordBytes = 1 << 20
 	// MaxSegmentBytes bounds Options.SegmentBytes.
-	MaxSegmentBytes = maxSegmentBytes
+	MaxSegmentBytes = logrecord.MaxSegmentBytes
 
 	minCacheBytes = 16 << 10
 )
 
 // FileOperation is a kind of file system call that Options.InjectFault can fail.
-type FileOperation uint8
+type FileOperation = diskio.FileOperation
 
+// The values of FileOperation.
 const (
-	// FileWrite creates a file or writes to one.
-	FileWrite FileOperation = iota + 1
-	// FileSync syncs a file or a directory.
-	FileSync
+	FileWrite = diskio.FileWrite
+	FileSync  = diskio.FileSync
 )
 
 // Options configures a Store. Only Directory is required.
@@ -107,7 +109,7 @@ func (o *Options) setDefaults() {
 	o.snapshotLogBytes = cmp.Or(o.snapshotLogBytes, 512<<20)
 	o.minSeparatedCount = cmp.Or(o.minSeparatedCount, defaultMinSeparatedCount)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
-	o.MaxKeyCount = cmp.Or(o.MaxKeyCount, 1<<sequenceBits)
+	o.MaxKeyCount = cmp.Or(o.MaxKeyCount, 1<<statelog.SequenceBits)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<20)
 	o.GracePeriod = cmp.Or(o.GracePeriod, protocol.DefaultTiming.GetGracePeriod())
 	o.UploadTimeout = cmp.Or(o.UploadTimeout, timeout.UnfinishedFragment)
@@ -120,12 +122,12 @@ func (o *Options) validate() error {
 	switch {
 	case o.Directory == "":
 		return fmt.Errorf("%w: the directory is empty", ErrInvalid)
-	case o.SegmentBytes < blockBytes || o.SegmentBytes > MaxSegmentBytes:
-		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, blockBytes, MaxSegmentBytes)
+	case o.SegmentBytes < diskio.BlockBytes || o.SegmentBytes > MaxSegmentBytes:
+		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, diskio.BlockBytes, MaxSegmentBytes)
 	case o.CacheBytes < minCacheBytes:
 		return fmt.Errorf("%w: cache_bytes=%d is below minimum=%d", ErrInvalid, o.CacheBytes, minCacheBytes)
-	case o.MaxKeyCount < 0 || o.MaxKeyCount > 1<<sequenceBits:
-		return fmt.Errorf("%w: max_key_count=%d is outside [0, %d]", ErrInvalid, o.MaxKeyCount, int64(1<<sequenceBits))
+	case o.MaxKeyCount < 0 || o.MaxKeyCount > 1<<statelog.SequenceBits:
+		return fmt.Errorf("%w: max_key_count=%d is outside [0, %d]", ErrInvalid, o.MaxKeyCount, int64(1<<statelog.SequenceBits))
 	case min(o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval) < 0:
 		return fmt.Errorf("%w: a duration is negative: grace_period=%v upload_timeout=%v checkpoint_interval=%v min_commit_interval=%v max_commit_interval=%v",
 			ErrInvalid, o.GracePeriod, o.UploadTimeout, o.CheckpointInterval, o.MinCommitInterval, o.MaxCommitInterval)

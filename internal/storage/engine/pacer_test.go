@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 func TestCommitIntervalFollowsTheDisk(t *testing.T) {
@@ -16,7 +19,7 @@ func TestCommitIntervalFollowsTheDisk(t *testing.T) {
 	runGroups := func(groupCount, changeCount int, syncDuration time.Duration) (interval time.Duration) {
 		for range groupCount {
 			pacer.observe(pacer.lastStart+20*time.Millisecond, changeCount, 0)
-			pacer.observeSync(syncDuration, blockBytes)
+			pacer.observeSync(syncDuration, diskio.BlockBytes)
 		}
 		return pacer.getNextStart() - pacer.lastStart
 	}
@@ -42,10 +45,10 @@ func TestCommitIntervalYieldsToQueuedReads(t *testing.T) {
 		}
 		return pacer.getNextStart() - pacer.lastStart
 	}
-	require.Zero(t, runGroups(200, 10, fastReadDuration/2, blockBytes))
-	require.Zero(t, runGroups(1, 1, time.Second, blockBytes), "a single stall")
+	require.Zero(t, runGroups(200, 10, fastReadDuration/2, diskio.BlockBytes))
+	require.Zero(t, runGroups(1, 1, time.Second, diskio.BlockBytes), "a single stall")
 	require.Zero(t, runGroups(200, 10, 10*time.Millisecond, MaxPieceBytes), "large reads")
-	require.Equal(t, slowReadLimit*pacer.maxInterval, runGroups(200, 10, 4*time.Millisecond, blockBytes))
+	require.Equal(t, slowReadLimit*pacer.maxInterval, runGroups(200, 10, 4*time.Millisecond, diskio.BlockBytes))
 	require.Less(t, runGroups(6000, 0, 0, 0), time.Millisecond/2, "the reads have ended")
 }
 
@@ -62,7 +65,7 @@ func TestGroupsStopGrowingAboveFullLoad(t *testing.T) {
 func TestChangesReadOneAtATimeFromACongestedDisk(t *testing.T) {
 	var readCount, activeCount, overlapCount atomic.Int64
 	options := newManualOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, stateFileSuffix) {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, statelog.StateFileSuffix) {
 			readCount.Add(1)
 			overlapCount.Add(activeCount.Add(1) - 1)
 			time.Sleep(time.Millisecond)

@@ -5,13 +5,14 @@ import (
 	"unsafe"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // partitionState is guarded by Store.mutex.
 type partitionState struct {
 	id protocol.PartitionID
 	// keyCounts is indexed by Filter.
-	keyCounts    [countedFilterCount]int64
+	keyCounts    [statelog.CountedFilterCount]int64
 	lastSequence Sequence
 	generation   generation
 	// changes holds, in no order, the entries whose latest change the key tables may lack.
@@ -25,7 +26,7 @@ type partitionState struct {
 type recentChange struct {
 	entry    *entry
 	sequence Sequence
-	matches  [filterCount]bool
+	matches  [statelog.FilterCount]bool
 }
 
 // getPartition requires Store.mutex, as do the functions below up to PartitionStats.
@@ -39,30 +40,30 @@ func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
 }
 
 // recordChange updates what the scans use after the summary of e has changed from before.
-func (s *Store) recordChange(e *entry, before keySummary) {
+func (s *Store) recordChange(e *entry, before statelog.Summary) {
 	p := e.changeList
-	if p == nil || p.id != e.summary.partition {
+	if p == nil || p.id != e.summary.Partition {
 		e.unlinkChange()
-		p = s.getPartition(e.summary.partition)
+		p = s.getPartition(e.summary.Partition)
 		e.changeList, e.changeIndex, p.changes = p, len(p.changes), append(p.changes, recentChange{entry: e})
 		storeAddress(&e.addresses.partition, unsafe.Pointer(p))
 		storeAddress(&e.addresses.change, unsafe.Pointer(&p.changes[e.changeIndex]))
 	}
-	if before.exists() && before.partition != p.id {
-		s.countKey(s.getPartition(before.partition), &before, -1)
+	if before.Exists() && before.Partition != p.id {
+		s.countKey(s.getPartition(before.Partition), &before, -1)
 	} else {
 		s.countKey(p, &before, -1)
 	}
 	s.countKey(p, &e.summary, 1)
 	change := &p.changes[e.changeIndex]
-	p.lastSequence, change.sequence, change.matches = e.summary.sequence, e.summary.sequence, e.summary.matches
-	if d := &s.checkpointer.dirty; e.unindexedGeneration != d.generation && e.summary.exists() && getStateTable(&before) != getStateTable(&e.summary) {
+	p.lastSequence, change.sequence, change.matches = e.summary.Sequence, e.summary.Sequence, e.summary.Matches
+	if d := &s.checkpointer.dirty; e.unindexedGeneration != d.generation && e.summary.Exists() && getStateTable(&before) != getStateTable(&e.summary) {
 		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, e.key)
 	}
 }
 
-func (s *Store) countKey(p *partitionState, summary *keySummary, delta int64) {
-	for filter, isMatch := range summary.matches[:countedFilterCount] {
+func (s *Store) countKey(p *partitionState, summary *statelog.Summary, delta int64) {
+	for filter, isMatch := range summary.Matches[:statelog.CountedFilterCount] {
 		if isMatch {
 			p.keyCounts[filter] += delta
 			s.keyCounts[filter] += delta

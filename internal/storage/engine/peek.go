@@ -1,6 +1,9 @@
 package engine
 
-import "ecstore/internal/protocol"
+import (
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
+)
 
 // PeekKey returns a key at or below the result of Next, without reading a state, or false at the end.
 func (i *KeyIterator) PeekKey() (string, bool) {
@@ -15,19 +18,19 @@ func (i *KeyIterator) ViewKey(key string, visit func(protocol.PartitionID, *prot
 	if i.slice.advance(stepsPerRead); i.err != nil {
 		return
 	}
-	visitIfVisible := func(summary keySummary, state *protocol.KeyState) {
+	visitIfVisible := func(summary statelog.Summary, state *protocol.KeyState) {
 		if i.isVisible(summary) {
-			visit(summary.partition, state)
+			visit(summary.Partition, state)
 		}
 	}
 	shard, hash := i.store.findShard(key)
-	var stored storedState
+	var stored statelog.StoredState
 	isRead := false
 	if shard.mutex.Lock(); shard.table.find(hash, key) == nil {
 		stored, isRead = i.store.tryReadState(shard, hash, key, &i.view)
 	}
 	if shard.mutex.Unlock(); isRead {
-		visitIfVisible(stored.summary, &i.view.state)
+		visitIfVisible(stored.Summary, &i.view.State)
 	} else {
 		i.err = i.store.loadEntry(key, false, func(e *entry) { visitIfVisible(e.summary, &e.state) })
 	}

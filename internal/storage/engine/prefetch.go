@@ -7,10 +7,11 @@ import (
 
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // MaxPrefetchCount keys fit in the first-level cache together.
-const MaxPrefetchCount = 32
+const MaxPrefetchCount = statelog.MaxPrefetchCount
 
 // stateAddresses holds the addresses that an entry points to. They may be stale.
 type stateAddresses struct {
@@ -50,21 +51,21 @@ type PrefetchHint struct {
 // loop follows one pointer for all keys, so that a batch waits for memory three times in total.
 func (s *Store) Prefetch(hints []PrefetchHint) {
 	var hashes [MaxPrefetchCount]uint64
-	var tables [MaxPrefetchCount]*keyTable
+	var tables [MaxPrefetchCount]*statelog.KeyTable
 	var entries [MaxPrefetchCount]*entry
 	for chunk := range slices.Chunk(hints, MaxPrefetchCount) {
 		for index, hint := range chunk {
-			hashes[index] = s.states.hashKey(hint.Key)
+			hashes[index] = s.states.HashKey(hint.Key)
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			s.cache.prefetchSlots(hash)
-			tables[index] = s.states.getTable(int(chunk[index].Partition))
-			tables[index].prefetchHeader()
+			tables[index] = s.states.GetTable(int(chunk[index].Partition))
+			tables[index].PrefetchHeader()
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			shard := &s.cache.shards[hash%shardCount]
 			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
-				tables[index].prefetchEntry(getFingerprint(hash))
+				tables[index].PrefetchEntry(statelog.GetFingerprint(hash))
 			} else if chunk[index].IsChange {
 				prefetch.OwnValue(entries[index])
 			} else {
@@ -150,7 +151,7 @@ func prefetchOperations(operations []*operation) {
 		if o := operations[prefetchDistance]; o.entry != nil {
 			o.entry.addresses.prefetchChange()
 			prefetch.OwnValue(&o.entry.shard.mutex)
-			prefetch.LoadValue(o.mutation.State.Marker)
+			prefetch.LoadValue(o.Mutation.State.Marker)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const (
@@ -22,10 +23,10 @@ const (
 func (s *Store) prepareOperations(operations []*operation) {
 	var misses []*operation
 	for _, o := range operations {
-		if o.entry == nil && o.hasKeyState() {
-			o.entry = s.tryPinEntry(o.key)
+		if o.entry == nil && o.HasKeyState() {
+			o.entry = s.tryPinEntry(o.Key)
 		}
-		if (o.entry == nil && o.hasKeyState()) || o.belongsToBlob() {
+		if (o.entry == nil && o.HasKeyState()) || o.BelongsToBlob() {
 			misses = append(misses, o)
 		}
 	}
@@ -35,26 +36,26 @@ func (s *Store) prepareOperations(operations []*operation) {
 }
 
 func (s *Store) loadDependencies(o *operation) (err error) {
-	if o.entry == nil && o.hasKeyState() {
-		if o.entry, err = s.pinEntry(o.key); err != nil {
+	if o.entry == nil && o.HasKeyState() {
+		if o.entry, err = s.pinEntry(o.Key); err != nil {
 			return err
 		}
 	}
 	switch {
 	case s.isRebuilding():
-	case o.belongsToBlob() && (o.pieceOffset != 0 || o.isMove()):
+	case o.BelongsToBlob() && (o.PieceOffset != 0 || o.IsMove()):
 		// A blob that does not exist yet may be begun by an earlier piece of the same group.
-		if _, err = s.pinBlobFor(o, o.blobID); errors.Is(err, ErrNotFound) {
+		if _, err = s.pinBlobFor(o, o.BlobID); errors.Is(err, ErrNotFound) {
 			return nil
 		}
-	case o.kind == recordComposition:
+	case o.Kind == logrecord.KindComposition:
 		if o.sources != nil {
 			if err = s.resolveSources(o); err != nil {
 				return err
 			}
 		}
-		for _, child := range o.children {
-			if _, err = s.pinBlobFor(o, child.getBlobID()); err != nil {
+		for _, child := range o.Children {
+			if _, err = s.pinBlobFor(o, child.GetBlobID()); err != nil {
 				return err
 			}
 		}
@@ -62,7 +63,7 @@ func (s *Store) loadDependencies(o *operation) (err error) {
 	return err
 }
 
-func (s *Store) pinBlobFor(o *operation, id blobID) (*blob, error) {
+func (s *Store) pinBlobFor(o *operation, id logrecord.BlobID) (*blob, error) {
 	b, err := s.pinBlob(id)
 	if err == nil {
 		o.blobs = append(o.blobs, b)
@@ -75,7 +76,7 @@ func (s *Store) pinBlobFor(o *operation, id blobID) (*blob, error) {
 func (s *Store) resolveSources(o *operation) error {
 	fragments, errs := make([]protocol.Fragment, len(o.sources)), make([]error, len(o.sources))
 	s.runLoads(len(o.sources), func(index int) {
-		fragments[index], errs[index] = s.findSource(o.sources[index], o.mutation.Fragment.Index)
+		fragments[index], errs[index] = s.findSource(o.sources[index], o.Mutation.Fragment.Index)
 	})
 	var size int64
 	for index, fragment := range fragments {
@@ -83,10 +84,10 @@ func (s *Store) resolveSources(o *operation) error {
 			return errs[index]
 		}
 		size += fragment.Size
-		o.children = append(o.children, extent{size, fragment.Location})
+		o.Children = append(o.Children, logrecord.Extent{End: size, Location: fragment.Location})
 	}
 	// o.key aliases o.encoded, so the new encoding needs another buffer.
-	o.encoded = o.encode(make([]byte, 0, cap(o.encoded)))
+	o.encoded = o.Encode(make([]byte, 0, cap(o.encoded)))
 	return nil
 }
 

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // A disk without the space for the next checkpoint frees no segment. Open then replays the log in steps: it deallocates
@@ -34,34 +36,10 @@ func (op *opener) lacksCheckpointSpace() bool {
 func (op *opener) startPuncher() {
 	s := op.store
 	s.measureIndex()
-	if op.puncher.err = s.states.log.punchFailedAppends(s.states.committed.end); op.puncher.err != nil {
+	if op.puncher.err = s.states.Log.PunchFailedAppends(s.states.Committed.End); op.puncher.err != nil {
 		s.logFailure("cannot deallocate the garbage of the state log", op.puncher.err)
 	}
 	op.punchSegments(false)
-}
-
-// punchFailedAppends deallocates what follows the committed records of each file. A failed checkpoint has left there all
-// the space that the disk had.
-func (l *stateLog) punchFailedAppends(end int64) error {
-	for _, f := range slices.Backward(l.getFiles()) {
-		info, err := f.file.Stat()
-		if length := end - f.start; err == nil && info.Size() > length {
-			err = withPunchedFile(l.fs, l.getFilePath(f.start), func(file vfs.File) error { return punchHole(file, length, info.Size()-length) })
-		}
-		if end = f.start; err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// withPunchedFile syncs the file after punch, because some file systems count the blocks as free only then.
-func withPunchedFile(fileSystem vfs.FS, path string, punch func(vfs.File) error) error {
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(punch(file), file.Sync(), file.Close())
 }
 
 // advancePuncher follows each replayed group, and with isFinal the last. A damaged log gets no checkpoint before
@@ -86,14 +64,14 @@ func (op *opener) punchSegments(isReplayed bool) {
 	s := op.store
 	p := op.puncher
 	segments := slices.DeleteFunc(slices.Collect(maps.Values(s.segments.byID)), func(g *segment) bool {
-		return !isReplayed && g.id > s.applied.segment || s.space.missing[g] || p.offsets[g.id] == unknownEnd || g.fileBytes-g.liveBytes < blockBytes
+		return !isReplayed && g.id > s.applied.Segment || s.space.missing[g] || p.offsets[g.id] == unknownEnd || g.fileBytes-g.liveBytes < diskio.BlockBytes
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.fileBytes-b.liveBytes, a.fileBytes-a.liveBytes) })
 	for _, g := range segments[:min(len(segments), maxPunchedSegmentCount)] {
 		if s.capacity.checkFreeSpace(); p.err != nil || s.capacity.getReleasableBytes() > 0 {
 			break
 		}
-		p.err = withPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
+		p.err = diskio.WithPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
 		if p.err != nil {
 			s.logFailure("cannot deallocate the garbage of a segment", p.err)
 		}
@@ -102,51 +80,51 @@ func (op *opener) punchSegments(isReplayed bool) {
 }
 
 func (op *opener) punchSegment(file vfs.File, g *segment, isReplayed bool) error {
-	reader, offsets := groupReader{file: file, segment: g.id}, op.puncher.offsets
+	reader, offsets := logrecord.GroupReader{File: file, Segment: g.id}, op.puncher.offsets
 	for {
-		header, isFound, err := reader.findHeader(offsets[g.id])
+		header, isFound, err := reader.FindHeader(offsets[g.id])
 		if !isFound {
 			offsets[g.id] = unknownEnd
 			return err
 		}
-		if !isReplayed && (header.previous == noPredecessor || g.id == op.store.applied.segment && header.getEnd() > op.store.applied.offset) {
+		if !isReplayed && (header.Previous == logrecord.NoPredecessor || g.id == op.store.applied.Segment && header.GetEnd() > op.store.applied.Offset) {
 			return nil
 		}
 		if err := op.punchGroup(file, &reader, &header); err != nil {
 			return err
 		}
-		offsets[g.id] = header.getEnd()
+		offsets[g.id] = header.GetEnd()
 	}
 }
 
 // punchGroup deallocates a group without a live record. In another, it keeps each block with the header of a record,
 // which leads a reader to the next one.
-func (op *opener) punchGroup(file vfs.File, reader *groupReader, header *groupHeader) error {
-	group, err := reader.read(header.start.offset, header.length)
+func (op *opener) punchGroup(file vfs.File, reader *logrecord.GroupReader, header *logrecord.GroupHeader) error {
+	group, err := reader.Read(header.Start.Offset, header.Length)
 	if err != nil {
 		return err
 	}
 	type hole struct{ start, end uint32 }
 	var holes []hole
 	hasLiveRecord, c := false, compaction{store: op.store}
-	for location, encoded := range splitRecords(header, group) {
-		var r record
-		isLive := verifyChecksum(encoded, location) != nil || r.decode(encoded) != nil
-		if !isLive && (r.kind == recordFragment || r.belongsToBlob()) {
+	for location, encoded := range logrecord.SplitRecords(header, group) {
+		var r logrecord.Record
+		isLive := logrecord.VerifyChecksum(encoded, location) != nil || r.Decode(encoded) != nil
+		if !isLive && (r.Kind == logrecord.KindFragment || r.BelongsToBlob()) {
 			if isLive, err = c.isRecordLive(&r, location); err != nil {
 				return err
 			}
 		}
 		if hasLiveRecord = hasLiveRecord || isLive; !isLive {
-			holes = append(holes, hole{alignToBlock(location.Offset + recordHeaderBytes), (location.Offset + location.Length) &^ (blockBytes - 1)})
+			holes = append(holes, hole{diskio.AlignToBlock(location.Offset + logrecord.HeaderBytes), (location.Offset + location.Length) &^ (diskio.BlockBytes - 1)})
 		}
 	}
 	if !hasLiveRecord {
-		holes = []hole{{header.start.offset, header.getEnd()}}
+		holes = []hole{{header.Start.Offset, header.GetEnd()}}
 	}
 	for _, h := range holes {
 		if h.start < h.end {
-			if err := punchHole(file, int64(h.start), int64(h.end-h.start)); err != nil {
+			if err := diskio.PunchHole(file, int64(h.start), int64(h.end-h.start)); err != nil {
 				return err
 			}
 		}

@@ -68,8 +68,8 @@ func checkRecoveryWithoutSpace(t *testing.T, hasFailedAppend bool) {
 		}
 	}
 	if hasFailedAppend {
-		last := s.states.log.getFiles()[len(s.states.log.getFiles())-1]
-		_, err := last.file.WriteAt(generateBytes(newVersionID(1), 0, 200<<10), s.states.getCommitted().end-last.start)
+		last := s.states.Log.GetFiles()[len(s.states.Log.GetFiles())-1]
+		_, err := last.File.WriteAt(generateBytes(newVersionID(1), 0, 200<<10), s.states.GetCommitted().End-last.Start)
 		require.NoError(t, err)
 	}
 	for index := range keyCount {
@@ -96,7 +96,7 @@ func checkRecoveryWithoutSpace(t *testing.T, hasFailedAppend bool) {
 	disk.capacityBytes.Store(1 << 30)
 	for _, rebuilds := range []bool{false, true} {
 		if require.NoError(t, s.Close()); rebuilds {
-			require.NoError(t, s.root.requestRebuild(errors.New("test")))
+			require.NoError(t, requestRebuild(s.root, errors.New("test")))
 		}
 		s = openStore(t, options)
 		require.Equal(t, rebuilds, s.GetRecovery().Damage != nil)

@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // operation is one submitted change on its way through the log. With kind 0 it has no record: it is
 // a barrier, which may also seal the active segment.
 type operation struct {
-	record
+	logrecord.Record
 	encoded    []byte
 	completion Completion
 	// isLazy operations do not start a group of their own before lazyCommitDelay.
@@ -51,9 +52,9 @@ type operation struct {
 	sizeClass int
 }
 
-func (o *operation) isBulk() bool { return o.hasFragmentBytes() && len(o.encoded) > maxTileRecordBytes }
+func (o *operation) isBulk() bool { return o.HasFragmentBytes() && len(o.encoded) > maxTileRecordBytes }
 
-func (o *operation) needsRecord() bool { return o.kind != 0 && o.err == nil }
+func (o *operation) needsRecord() bool { return o.Kind != 0 && o.err == nil }
 
 // operationPools holds operations by the capacity of their buffer, 512 bytes << index.
 var operationPools [14]prefetch.Pool[operation]
@@ -137,7 +138,7 @@ func (q *operationQueue) push(o *operation, byteLimit int64) error {
 func (q *operationQueue) appendOperation(o *operation) {
 	if o.entry != nil {
 		o.entry.queuedBatch = q.number
-	} else if o.hasKeyState() {
+	} else if o.HasKeyState() {
 		q.unpinnedBatch = q.number
 	}
 	q.operations = append(q.operations, o)
@@ -145,13 +146,13 @@ func (q *operationQueue) appendOperation(o *operation) {
 
 // tryPushApplied queues the record of a change of e that was applied after the batch appliedBatch. It
 // returns false if the log order could differ from that, because another change of e is in a later batch.
-func (q *operationQueue) tryPushApplied(r *record, e *entry, appliedBatch uint64) bool {
+func (q *operationQueue) tryPushApplied(r *logrecord.Record, e *entry, appliedBatch uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed || max(e.queuedBatch, q.unpinnedBatch) > appliedBatch || len(q.appliedRecords) >= eagerQueueBytes {
 		return false
 	}
-	extended := r.appendTo(q.appliedRecords)
+	extended := r.AppendTo(q.appliedRecords)
 	q.charge(int64(len(extended)-len(q.appliedRecords)), true)
 	q.appliedRecords = extended
 	return true
@@ -183,7 +184,7 @@ func (q *operationQueue) take(spare queuedBatch) queuedBatch {
 	defer q.mutex.Unlock()
 	batch := q.queuedBatch
 	q.queuedBatch, q.isUrgent = queuedBatch{batch.number + 1, spare.appliedRecords[:0], spare.operations[:0]}, false
-	if q.byteCount -= int64(len(batch.appliedRecords)); q.byteCount > targetGroupBytes {
+	if q.byteCount -= int64(len(batch.appliedRecords)); q.byteCount > logrecord.TargetGroupBytes {
 		batch.operations = q.deferBulkUploads(batch.operations)
 		q.isUrgent = !q.isEmpty()
 	}
@@ -193,7 +194,7 @@ func (q *operationQueue) take(spare queuedBatch) queuedBatch {
 // deferBulkUploads moves to the next batch the bulk records that do not fit in one group, and every later operation on one
 // of their keys. An operation that may depend on other keys, such as a barrier, overtakes none. It requires q.mutex.
 func (q *operationQueue) deferBulkUploads(operations []*operation) (kept []*operation) {
-	freeBytes := targetGroupBytes
+	freeBytes := logrecord.TargetGroupBytes
 	for _, o := range operations {
 		if !o.isBulk() {
 			freeBytes -= len(o.encoded)
@@ -202,12 +203,12 @@ func (q *operationQueue) deferBulkUploads(operations []*operation) (kept []*oper
 	deferredKeys, hasKeptBulk, defersAll := map[string]bool{}, false, false
 	kept = operations[:0]
 	for _, o := range operations {
-		defersAll = defersAll || len(deferredKeys) > 0 && o.kind != recordMutation && !o.hasFragmentBytes()
+		defersAll = defersAll || len(deferredKeys) > 0 && o.Kind != logrecord.KindMutation && !o.HasFragmentBytes()
 		if o.isBulk() {
 			freeBytes -= len(o.encoded)
 		}
-		if defersAll || deferredKeys[o.key] || o.isBulk() && hasKeptBulk && freeBytes < 0 {
-			deferredKeys[o.key] = true
+		if defersAll || deferredKeys[o.Key] || o.isBulk() && hasKeptBulk && freeBytes < 0 {
+			deferredKeys[o.Key] = true
 			q.appendOperation(o)
 		} else {
 			kept, hasKeptBulk = append(kept, o), hasKeptBulk || o.isBulk()

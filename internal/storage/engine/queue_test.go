@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 var bulkRecord = make([]byte, 1<<20)
@@ -34,9 +36,9 @@ func drainQueue(t *testing.T, operations []*operation) (ordered []*operation, ba
 func TestSmallChangeJoinsTheFirstGroupOfABacklogOfUploads(t *testing.T) {
 	var operations []*operation
 	for index := range 40 {
-		operations = append(operations, &operation{record: record{kind: recordPiece, key: fmt.Sprint("layer", index)}, encoded: bulkRecord})
+		operations = append(operations, &operation{Record: logrecord.Record{Kind: logrecord.KindPiece, Key: fmt.Sprint("layer", index)}, encoded: bulkRecord})
 	}
-	tile := &operation{record: record{kind: recordFragment, key: "tile"}, encoded: bulkRecord[:128<<10]}
+	tile := &operation{Record: logrecord.Record{Kind: logrecord.KindFragment, Key: "tile"}, encoded: bulkRecord[:128<<10]}
 	ordered, batchNumbers := drainQueue(t, append(operations, tile))
 	require.EqualValues(t, 1, batchNumbers[tile])
 	require.Less(t, slices.Index(ordered, tile), getGroupLength(ordered))
@@ -49,11 +51,11 @@ func TestQueueKeepsTheOrderOfEachKeyAndOfBarriers(t *testing.T) {
 		entries := make([]entry, 20)
 		for range 100 {
 			keyIndex := random.IntN(len(entries))
-			o := &operation{record: record{kind: recordMutation, key: fmt.Sprint(keyIndex)}, entry: &entries[keyIndex]}
+			o := &operation{Record: logrecord.Record{Kind: logrecord.KindMutation, Key: fmt.Sprint(keyIndex)}, entry: &entries[keyIndex]}
 			if choice := random.IntN(50); choice < 25 {
-				o.kind, o.encoded = recordPiece, bulkRecord
+				o.Kind, o.encoded = logrecord.KindPiece, bulkRecord
 			} else if choice == 25 {
-				o.kind = []recordKind{0, recordComposition, recordNamed}[random.IntN(3)]
+				o.Kind = []logrecord.Kind{0, logrecord.KindComposition, logrecord.KindNamed}[random.IntN(3)]
 			}
 			operations = append(operations, o)
 		}
@@ -62,8 +64,8 @@ func TestQueueKeepsTheOrderOfEachKeyAndOfBarriers(t *testing.T) {
 			require.GreaterOrEqual(t, o.entry.queuedBatch, batchNumbers[o])
 			for _, later := range ordered[index+1:] {
 				if slices.Index(operations, later) < slices.Index(operations, o) {
-					require.NotEqual(t, o.key, later.key)
-					require.Subset(t, []recordKind{recordMutation, recordPiece}, []recordKind{o.kind, later.kind})
+					require.NotEqual(t, o.Key, later.Key)
+					require.Subset(t, []logrecord.Kind{logrecord.KindMutation, logrecord.KindPiece}, []logrecord.Kind{o.Kind, later.Kind})
 				}
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // ReadOverheadBytes bounds the bytes of a log record other than its key and its fragment bytes.
@@ -19,11 +20,11 @@ const ReadOverheadBytes = 96
 func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
 	extended := buffer
 	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
-		if extended = buffer; !isBlobLocation(current.Location) {
+		if extended = buffer; !logrecord.IsBlobLocation(current.Location) {
 			extended, err = s.readSingleRecord(buffer, key, &current, true)
 			return err
 		}
-		return s.visitPieces(blobID(current.Location.Segment), func(data []byte) error {
+		return s.visitPieces(logrecord.BlobID(current.Location.Segment), func(data []byte) error {
 			extended = append(extended, data...)
 			return nil
 		})
@@ -36,8 +37,8 @@ func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragm
 
 // VerifyFragment is ReadFragment without the bytes, in bounded memory.
 func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
-	if isBlobLocation(fragment.Location) {
-		return s.handleReadError(key, fragment, s.visitPieces(blobID(fragment.Location.Segment), func([]byte) error { return nil }))
+	if logrecord.IsBlobLocation(fragment.Location) {
+		return s.handleReadError(key, fragment, s.visitPieces(logrecord.BlobID(fragment.Location.Segment), func([]byte) error { return nil }))
 	}
 	_, err := s.ReadFragment(nil, key, fragment)
 	return err
@@ -46,7 +47,7 @@ func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
 // TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk, and
 // instead of any other error.
 func (s *Store) TryReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
-	if !isBlobLocation(fragment.Location) {
+	if !logrecord.IsBlobLocation(fragment.Location) {
 		if extended, err := s.readSingleRecord(buffer, key, fragment, false); err == nil {
 			return extended, nil
 		}
@@ -79,32 +80,32 @@ func (s *Store) readSingleRecord(buffer []byte, key string, fragment *protocol.F
 	}
 	defer g.unpin()
 	buffer = slices.Grow(buffer, int(fragment.Location.Length))
-	var r record
+	var r logrecord.Record
 	if err := s.readRecord(&r, buffer[len(buffer):], g, fragment.Location, mayBlock); err != nil {
 		return buffer, err
 	}
-	stored := &r.mutation.Fragment
-	if r.kind != recordFragment || r.key != key || stored.Version != fragment.Version || stored.Index != fragment.Index {
+	stored := &r.Mutation.Fragment
+	if r.Kind != logrecord.KindFragment || r.Key != key || stored.Version != fragment.Version || stored.Index != fragment.Index {
 		return buffer, fmt.Errorf("%w: the record in segment=%016x at offset=%d belongs to another fragment",
 			ErrCorrupt, g.id, fragment.Location.Offset)
 	}
-	return append(buffer, r.data...), nil
+	return append(buffer, r.Data...), nil
 }
 
 // readRecord reads, verifies and decodes a record of the pinned segment g, in the capacity of buffer.
-func (s *Store) readRecord(r *record, buffer []byte, g *segment, location protocol.Location, mayBlock bool) error {
+func (s *Store) readRecord(r *logrecord.Record, buffer []byte, g *segment, location protocol.Location, mayBlock bool) error {
 	buffer = buffer[:location.Length]
 	if mayBlock {
 		if err := s.readSegment(g, buffer, int64(location.Offset)); err != nil {
 			return err
 		}
-	} else if file := g.file.Load(); file == nil || s.monitor.readCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
+	} else if file := g.file.Load(); file == nil || s.monitor.ReadCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
 		return ErrWouldBlock
 	}
-	if err := verifyChecksum(buffer, location); err != nil {
+	if err := logrecord.VerifyChecksum(buffer, location); err != nil {
 		return err
 	}
-	return r.decode(buffer)
+	return r.Decode(buffer)
 }
 
 // readSegment fills buffer from the pinned segment g. A truncated file is ErrCorrupt.
@@ -113,9 +114,9 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	start, call := s.getUptime(), s.monitor.beginCall()
+	start, call := s.getUptime(), s.monitor.BeginCall()
 	count, err := file.ReadAt(buffer, offset)
-	s.monitor.endCall(call)
+	s.monitor.EndCall(call)
 	s.committer.pacer.observeRead(s.getUptime()-start, len(buffer))
 	if count == len(buffer) {
 		return nil
@@ -128,7 +129,7 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 
 // pinnedExtent is an extent of a blob. If it is a piece, segment is pinned.
 type pinnedExtent struct {
-	extent
+	logrecord.Extent
 	start   int64
 	segment *segment
 }
@@ -142,15 +143,15 @@ func (s *Store) pinExtent(b *blob, offset int64) (pinned pinnedExtent, err error
 	if index == len(b.extents) {
 		return pinned, io.EOF
 	}
-	pinned.extent, pinned.start = b.extents[index], b.getStart(index)
-	if !isBlobLocation(pinned.location) {
-		pinned.segment, err = s.segments.pin(pinned.location.Segment)
+	pinned.Extent, pinned.start = b.extents[index], b.getStart(index)
+	if !logrecord.IsBlobLocation(pinned.Location) {
+		pinned.segment, err = s.segments.pin(pinned.Location.Segment)
 	}
 	return pinned, err
 }
 
 // visitPieces calls visit with the verified bytes of each piece of a blob, in order.
-func (s *Store) visitPieces(id blobID, visit func(data []byte) error) error {
+func (s *Store) visitPieces(id logrecord.BlobID, visit func(data []byte) error) error {
 	b, err := s.pinBlob(id)
 	if err != nil {
 		return err
@@ -163,29 +164,29 @@ func (s *Store) visitPieces(id blobID, visit func(data []byte) error) error {
 			return nil
 		case err != nil:
 		case pinned.segment == nil:
-			err = s.visitPieces(pinned.getBlobID(), visit)
+			err = s.visitPieces(pinned.GetBlobID(), visit)
 		default:
 			err = s.visitPiece(id, pinned, visit)
 		}
 		if err != nil {
 			return err
 		}
-		offset = pinned.end
+		offset = pinned.End
 	}
 }
 
-func (s *Store) visitPiece(id blobID, piece pinnedExtent, visit func(data []byte) error) error {
-	scratch := newOperation(int(piece.location.Length))
+func (s *Store) visitPiece(id logrecord.BlobID, piece pinnedExtent, visit func(data []byte) error) error {
+	scratch := newOperation(int(piece.Location.Length))
 	defer s.releaseOperation(scratch)
-	r := &scratch.record
-	err := s.readRecord(r, scratch.encoded, piece.segment, piece.location, true)
+	r := &scratch.Record
+	err := s.readRecord(r, scratch.encoded, piece.segment, piece.Location, true)
 	piece.segment.unpin()
 	if err != nil {
 		return err
 	}
-	if r.kind != recordPiece || r.blobID != id || r.pieceOffset != piece.start {
+	if r.Kind != logrecord.KindPiece || r.BlobID != id || r.PieceOffset != piece.start {
 		return fmt.Errorf("%w: the record in segment=%016x at offset=%d belongs to another blob",
-			ErrCorrupt, piece.location.Segment, piece.location.Offset)
+			ErrCorrupt, piece.Location.Segment, piece.Location.Offset)
 	}
-	return visit(r.data)
+	return visit(r.Data)
 }

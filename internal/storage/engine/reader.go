@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // FragmentReader reads byte ranges of one fragment, which stays readable until Close.
@@ -27,8 +28,8 @@ type FragmentReader struct {
 func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
 	reader := &FragmentReader{store: s, key: strings.Clone(key)}
 	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
-		if reader.fragment = current; isBlobLocation(current.Location) {
-			reader.blob, err = s.pinBlob(blobID(current.Location.Segment))
+		if reader.fragment = current; logrecord.IsBlobLocation(current.Location) {
+			reader.blob, err = s.pinBlob(logrecord.BlobID(current.Location.Segment))
 		} else {
 			reader.mutex.Lock()
 			defer reader.mutex.Unlock()
@@ -107,7 +108,7 @@ func (r *FragmentReader) pinRecord(location protocol.Location) error {
 		return err
 	}
 	r.unpinRecord()
-	r.record = pinnedExtent{extent: extent{r.fragment.Size, location}, segment: g}
+	r.record = pinnedExtent{Extent: logrecord.Extent{End: r.fragment.Size, Location: location}, segment: g}
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
 	if g.readers == nil {
@@ -136,10 +137,10 @@ func (s *Store) readBlobRange(b *blob, buffer []byte, offset int64) (total int, 
 		if err != nil {
 			return total, err
 		}
-		window := buffer[total:][:min(int64(len(buffer)-total), pinned.end-offset)]
+		window := buffer[total:][:min(int64(len(buffer)-total), pinned.End-offset)]
 		var count int
 		if pinned.segment == nil {
-			count, err = s.readChildRange(pinned.getBlobID(), window, offset-pinned.start)
+			count, err = s.readChildRange(pinned.GetBlobID(), window, offset-pinned.start)
 		} else {
 			count, err = s.readRecordRange(pinned, window, offset)
 			pinned.segment.unpin()
@@ -151,7 +152,7 @@ func (s *Store) readBlobRange(b *blob, buffer []byte, offset int64) (total int, 
 	return total, nil
 }
 
-func (s *Store) readChildRange(id blobID, buffer []byte, offset int64) (int, error) {
+func (s *Store) readChildRange(id logrecord.BlobID, buffer []byte, offset int64) (int, error) {
 	child, err := s.pinBlob(id)
 	if err != nil {
 		return 0, err
@@ -162,8 +163,8 @@ func (s *Store) readChildRange(id blobID, buffer []byte, offset int64) (int, err
 
 // readRecordRange relies on the fragment bytes being the last bytes of their record.
 func (s *Store) readRecordRange(piece pinnedExtent, buffer []byte, offset int64) (int, error) {
-	recordEnd := int64(piece.location.Offset) + int64(piece.location.Length)
-	if err := s.readSegment(piece.segment, buffer, recordEnd-(piece.end-offset)); err != nil {
+	recordEnd := int64(piece.Location.Offset) + int64(piece.Location.Length)
+	if err := s.readSegment(piece.segment, buffer, recordEnd-(piece.End-offset)); err != nil {
 		return 0, err
 	}
 	return len(buffer), nil

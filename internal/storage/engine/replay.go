@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // unknownEnd is the end of a segment that has no successor to tell it.
@@ -46,7 +47,7 @@ func (op *opener) noteFragmentDamage(format string, arguments ...any) {
 // replayLog applies the groups after s.applied. No other goroutine is running yet.
 func (op *opener) replayLog() error {
 	op.isReplaying = true
-	defer func() { op.isReplaying, op.targetReader = false, groupReader{} }()
+	defer func() { op.isReplaying, op.targetReader = false, logrecord.GroupReader{} }()
 	spans, err := op.findReplaySpans(*cmp.Or(op.salvagedPosition, &op.store.applied))
 	if err != nil {
 		return err
@@ -75,7 +76,7 @@ func (op *opener) replayLog() error {
 
 func (op *opener) replaySpans(spans []replaySpan) error {
 	for _, span := range spans {
-		err := op.withGroupReader(span.segment, func(reader *groupReader) error { return op.replaySegment(reader, span) })
+		err := op.withGroupReader(span.segment, func(reader *logrecord.GroupReader) error { return op.replaySegment(reader, span) })
 		if err != nil {
 			return err
 		}
@@ -85,12 +86,12 @@ func (op *opener) replaySpans(spans []replaySpan) error {
 
 // withGroupReader syncs the segment first: after a process crash the page cache can hold a group
 // that the disk does not, and the replay is about to report it as durable.
-func (op *opener) withGroupReader(id uint64, use func(*groupReader) error) error {
+func (op *opener) withGroupReader(id uint64, use func(*logrecord.GroupReader) error) error {
 	return op.withSegmentFile(id, func(file vfs.File) error {
 		if err := file.SyncData(); err != nil && !op.store.isReadOnly() {
 			return fmt.Errorf("sync segment=%016x: %w", id, err)
 		}
-		return use(&groupReader{file: file, segment: id})
+		return use(&logrecord.GroupReader{File: file, Segment: id})
 	})
 }
 
@@ -114,41 +115,41 @@ func (op *opener) withSegmentFile(id uint64, use func(vfs.File) error) error {
 // findReplaySpans follows the links from the newest segment back to the checkpoint. They give the
 // exact end of every segment but the newest, and bypass segments whose only write failed.
 func (op *opener) findReplaySpans(checkpoint appliedPosition) (spans []replaySpan, err error) {
-	expected, isLinked := logPosition{}, false
+	expected, isLinked := logrecord.Position{}, false
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(op.store.segments.byID))) {
-		if id <= checkpoint.segment {
+		if id <= checkpoint.Segment {
 			break
 		}
 		// After the checkpoint, only a segment outside the log can have live records yet.
-		if isLinked && id > expected.segment || op.store.segments.byID[id].liveBytes != 0 {
+		if isLinked && id > expected.Segment || op.store.segments.byID[id].liveBytes != 0 {
 			continue
 		}
-		var header groupHeader
+		var header logrecord.GroupHeader
 		var isFound bool
-		if err := op.withGroupReader(id, func(reader *groupReader) (err error) {
-			header, isFound, err = reader.findHeader(0)
+		if err := op.withGroupReader(id, func(reader *logrecord.GroupReader) (err error) {
+			header, isFound, err = reader.FindHeader(0)
 			return err
 		}); err != nil {
 			return nil, err
 		}
-		if isFound && header.previous == noPredecessor {
+		if isFound && header.Previous == logrecord.NoPredecessor {
 			continue
 		}
 		end := uint32(unknownEnd)
-		if isLinked && id == expected.segment && isFound {
-			end = expected.offset
+		if isLinked && id == expected.Segment && isFound {
+			end = expected.Offset
 		} else if isLinked {
-			op.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.segment)
+			op.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.Segment)
 		}
 		if isLinked = isFound; isFound {
-			spans, expected = append(spans, replaySpan{id, 0, end}), header.previous
+			spans, expected = append(spans, replaySpan{id, 0, end}), header.Previous
 		}
 	}
-	last := replaySpan{checkpoint.segment, checkpoint.offset, unknownEnd}
-	if isLinked && expected.segment == checkpoint.segment {
-		last.end = expected.offset
+	last := replaySpan{checkpoint.Segment, checkpoint.Offset, unknownEnd}
+	if isLinked && expected.Segment == checkpoint.Segment {
+		last.end = expected.Offset
 	} else if isLinked {
-		op.noteDamage("segment=%016x of the log tail is missing", expected.segment)
+		op.noteDamage("segment=%016x of the log tail is missing", expected.Segment)
 	}
 	if !checkpoint.isSealed {
 		spans = append(spans, last)
@@ -157,7 +158,7 @@ func (op *opener) findReplaySpans(checkpoint appliedPosition) (spans []replaySpa
 	return spans, nil
 }
 
-func (op *opener) replaySegment(reader *groupReader, span replaySpan) error {
+func (op *opener) replaySegment(reader *logrecord.GroupReader, span replaySpan) error {
 	s := op.store
 	g := s.segments.byID[span.segment]
 	if g.fileBytes < int64(span.start) {
@@ -165,18 +166,18 @@ func (op *opener) replaySegment(reader *groupReader, span replaySpan) error {
 	}
 	// The segment must stay until a checkpoint is past it, even if it has no live record.
 	defer s.space.adjustLiveBytes(g, 0)
-	s.applied = appliedPosition{logPosition: logPosition{span.segment, span.start}}
-	findGroup := reader.findHeader
+	s.applied = appliedPosition{Position: logrecord.Position{Segment: span.segment, Offset: span.start}}
+	findGroup := reader.FindHeader
 	if op.isRebuilding {
-		findGroup = reader.findGroup
+		findGroup = reader.FindGroup
 	}
 	for offset := span.start; offset < span.end; {
 		header, isFound, err := findGroup(offset)
 		if err != nil {
 			return err
 		}
-		isFound = isFound && header.start.offset < span.end
-		if (isFound && header.start.offset != offset) || (!isFound && span.end != unknownEnd) {
+		isFound = isFound && header.Start.Offset < span.end
+		if (isFound && header.Start.Offset != offset) || (!isFound && span.end != unknownEnd) {
 			op.noteDamage("segment=%016x has no valid group at offset=%d", span.segment, offset)
 		}
 		if !isFound {
@@ -186,14 +187,14 @@ func (op *opener) replaySegment(reader *groupReader, span replaySpan) error {
 			return err
 		}
 		op.advancePuncher(false)
-		offset = header.getEnd()
+		offset = header.GetEnd()
 	}
 	return nil
 }
 
 // replayGroup discards a group with an invalid record if it is the last of the log, because then it
 // is a torn write. Any other group was synced, so its valid records are salvaged.
-func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownSynced bool) error {
+func (op *opener) replayGroup(reader *logrecord.GroupReader, header *logrecord.GroupHeader, isKnownSynced bool) error {
 	s := op.store
 	operations, cause, err := decodeGroup(reader, header)
 	defer func() {
@@ -202,7 +203,7 @@ func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownS
 		}
 	}()
 	if err == nil && cause != nil && !isKnownSynced {
-		if _, isKnownSynced, err = reader.findHeader(header.getEnd()); !isKnownSynced {
+		if _, isKnownSynced, err = reader.FindHeader(header.GetEnd()); !isKnownSynced {
 			return err
 		}
 	}
@@ -221,7 +222,7 @@ func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownS
 	s.prepareOperations(operations)
 	for _, o := range operations {
 		if o.isCorrupt {
-			o.partition = protocol.PartitionID(object.GetPartitionIndex(o.key, s.options.PartitionCount))
+			o.Partition = protocol.PartitionID(object.GetPartitionIndex(o.Key, s.options.PartitionCount))
 		}
 		if o.err == nil {
 			s.applyOperation(o, 0)
@@ -230,8 +231,8 @@ func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownS
 		}
 	}
 	s.recovery.ReplayedRecordCount += len(operations)
-	if header.previous != noPredecessor {
-		s.advancePosition(logPosition{header.start.segment, header.getEnd()})
+	if header.Previous != logrecord.NoPredecessor {
+		s.advancePosition(logrecord.Position{Segment: header.Start.Segment, Offset: header.GetEnd()})
 	}
 	if op.isRebuilding && s.checkpointer.dirty.isDue {
 		return s.checkpointer.writeCheckpoint()
@@ -241,28 +242,28 @@ func (op *opener) replayGroup(reader *groupReader, header *groupHeader, isKnownS
 
 // hasOnlyCorruptFragments reports whether a damaged group has lost no marker and no named record: operations cover it, and
 // each corrupt one was written as a fragment or a piece of that length.
-func hasOnlyCorruptFragments(header *groupHeader, operations []*operation) bool {
-	length := uint32(groupHeaderBytes)
+func hasOnlyCorruptFragments(header *logrecord.GroupHeader, operations []*operation) bool {
+	length := uint32(logrecord.GroupHeaderBytes)
 	for _, o := range operations {
 		if length += o.location.Length; o.isCorrupt && hidesOtherRecord(o.encoded, o.location) {
 			return false
 		}
 	}
-	return length == header.length
+	return length == header.Length
 }
 
 // hidesOtherRecord reports whether a corrupt record is valid with another kind, or has a valid record within its length.
 func hidesOtherRecord(encoded []byte, location protocol.Location) bool {
 	candidate := slices.Clone(encoded)
-	for kind := recordMutation; kind.isKnown(); kind++ {
-		if candidate[recordHeaderBytes] = byte(kind); verifyChecksum(candidate, location) == nil {
+	for kind := logrecord.KindMutation; kind.IsKnown(); kind++ {
+		if candidate[logrecord.HeaderBytes] = byte(kind); logrecord.VerifyChecksum(candidate, location) == nil {
 			return true
 		}
 	}
-	for offset := recordHeaderBytes; offset+recordHeaderBytes < len(encoded); offset++ {
+	for offset := logrecord.HeaderBytes; offset+logrecord.HeaderBytes < len(encoded); offset++ {
 		rest := encoded[offset:]
-		inner := protocol.Location{Segment: location.Segment, Offset: location.Offset + uint32(offset), Length: getRecordLength(rest)}
-		if recordKind(rest[recordHeaderBytes]).isKnown() && int64(inner.Length) <= int64(len(rest)) && verifyChecksum(rest[:inner.Length], inner) == nil {
+		inner := protocol.Location{Segment: location.Segment, Offset: location.Offset + uint32(offset), Length: logrecord.GetLength(rest)}
+		if logrecord.Kind(rest[logrecord.HeaderBytes]).IsKnown() && int64(inner.Length) <= int64(len(rest)) && logrecord.VerifyChecksum(rest[:inner.Length], inner) == nil {
 			return true
 		}
 	}
@@ -272,12 +273,12 @@ func hidesOtherRecord(encoded []byte, location protocol.Location) bool {
 // decodeGroup returns the valid records of a group, and in cause what is wrong with the others. It also
 // returns the corrupt fragments and pieces that it can decode. Their chunks have checksums that name
 // the object, so the intact ones remain sources for repair, and a wrong key or version is harmless.
-func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operation, cause, err error) {
-	group, err := reader.read(header.start.offset, header.length)
+func decodeGroup(reader *logrecord.GroupReader, header *logrecord.GroupHeader) (operations []*operation, cause, err error) {
+	group, err := reader.Read(header.Start.Offset, header.Length)
 	if err != nil {
 		return nil, nil, err
 	}
-	for location, encoded := range splitRecords(header, group) {
+	for location, encoded := range logrecord.SplitRecords(header, group) {
 		o, invalid, err := decodeOperation(encoded, location)
 		if err != nil {
 			return operations, nil, err
@@ -291,12 +292,12 @@ func decodeGroup(reader *groupReader, header *groupHeader) (operations []*operat
 
 // decodeOperation is decodeGroup for one record. It returns nil for a record that is to be discarded.
 func decodeOperation(encoded []byte, location protocol.Location) (_ *operation, cause, err error) {
-	cause, o := verifyChecksum(encoded, location), newOperation(len(encoded))
+	cause, o := logrecord.VerifyChecksum(encoded, location), newOperation(len(encoded))
 	o.encoded, o.location, o.isCorrupt = append(o.encoded, encoded...), location, cause != nil
-	switch err := o.decode(o.encoded); {
+	switch err := o.Decode(o.encoded); {
 	case err != nil && !o.isCorrupt:
 		return nil, nil, fmt.Errorf("segment=%016x offset=%d: %w", location.Segment, location.Offset, err)
-	case err == nil && (!o.isCorrupt || o.hasFragmentBytes()):
+	case err == nil && (!o.isCorrupt || o.HasFragmentBytes()):
 		return o, cause, nil
 	}
 	return nil, cause, nil
@@ -304,15 +305,15 @@ func decodeOperation(encoded []byte, location protocol.Location) (_ *operation, 
 
 // admitCorruptRecord reports whether to apply o, which must displace nothing. It requires Store.mutex.
 func (op *opener) admitCorruptRecord(o *operation) bool {
-	if o.kind == recordPiece && op.isRebuilding {
+	if o.Kind == logrecord.KindPiece && op.isRebuilding {
 		return true
 	}
-	if b := cmp.Or(op.store.blobs[o.blobID], new(blob)); o.isMove() && !op.isRebuilding || b.getSize() != o.pieceOffset {
+	if b := cmp.Or(op.store.blobs[o.BlobID], new(blob)); o.IsMove() && !op.isRebuilding || b.getSize() != o.PieceOffset {
 		return false
 	}
 	if o.entry == nil {
 		return true
 	}
-	o.mutation.Fragment.IsDamaged, o.movedFrom = true, protocol.Location{}
-	return findSameFragment(o.entry.state.Fragments, &o.mutation.Fragment) < 0
+	o.Mutation.Fragment.IsDamaged, o.MovedFrom = true, protocol.Location{}
+	return findSameFragment(o.entry.state.Fragments, &o.Mutation.Fragment) < 0
 }

@@ -6,6 +6,8 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // Only a checkpoint frees a segment, so the next checkpoint must always fit. Every change is therefore charged for its
@@ -51,41 +53,41 @@ func (a *capacityAccount) getReleasableBytes() int64 {
 func (cp *checkpointer) updateCheckpointBytes() {
 	byteCount := cp.dirty.memoryBytes
 	if c := cp.unfinished; c != nil {
-		byteCount += c.memoryBytes + int64(c.states.copiedBytes)
+		byteCount += c.memoryBytes + int64(c.states.CopiedBytes)
 	}
 	cp.store.capacity.checkpointBytes.Store(max(byteCount, 0))
 }
 
 // getSpaceClass requires Store.mutex, as does getSpaceCost.
 func (o *operation) getSpaceClass() spaceClass {
-	if o.kind == recordNamed {
+	if o.Kind == logrecord.KindNamed {
 		return classRelease
 	}
 	growthClass := classUpdate
-	if object.IsCatalogKey(o.key) {
-		if o.hasFragmentBytes() && len(o.encoded) > maxRequiredEntryBytes {
+	if object.IsCatalogKey(o.Key) {
+		if o.HasFragmentBytes() && len(o.encoded) > maxRequiredEntryBytes {
 			return classLargeEntry
 		}
 		growthClass = classRequired
 	}
-	if o.kind != recordMutation {
+	if o.Kind != logrecord.KindMutation {
 		return growthClass
 	}
-	switch m := &o.mutation; m.Kind {
+	switch m := &o.Mutation; m.Kind {
 	case protocol.MutationCommit:
-		if o.entry.summary.exists() && m.State.Marker != nil && m.State.Marker.Deleted {
+		if o.entry.summary.Exists() && m.State.Marker != nil && m.State.Marker.Deleted {
 			return classRelease
 		}
 	case protocol.MutationBallot, protocol.MutationMergeConsensus:
 		mayDelete := m.IsDeletion || m.Consensus.Promise != protocol.Ballot{}
-		if proposal := m.Consensus.Proposal; mayDelete && o.entry.summary.exists() && (proposal == nil || !proposal.State.IsLive()) {
+		if proposal := m.Consensus.Proposal; mayDelete && o.entry.summary.Exists() && (proposal == nil || !proposal.State.IsLive()) {
 			return classRelease
 		}
 	case protocol.MutationAbstain:
 	default:
 		return classRelease
 	}
-	if o.isRequired || belongsToUpload(o.key) {
+	if o.isRequired || belongsToUpload(o.Key) {
 		return classRequired
 	}
 	return growthClass
@@ -94,7 +96,7 @@ func (o *operation) getSpaceClass() spaceClass {
 // getSpaceCost returns what the record of o and its part of the next checkpoint may take.
 func (o *operation) getSpaceCost() int64 {
 	byteCount := int64(len(o.encoded))
-	if !o.hasFragmentBytes() {
+	if !o.HasFragmentBytes() {
 		byteCount += heapFactor * int64(len(o.encoded))
 	}
 	if o.entry != nil {
@@ -107,7 +109,7 @@ func (o *operation) getSpaceCost() int64 {
 func (a *capacityAccount) sumSpaceCosts(operations []*operation) (totalBytes int64, class spaceClass) {
 	a.store.mutex.Lock()
 	defer a.store.mutex.Unlock()
-	totalBytes, class = blockBytes, classRelease
+	totalBytes, class = diskio.BlockBytes, classRelease
 	for _, o := range operations {
 		if o.needsRecord() {
 			totalBytes, class = totalBytes+o.getSpaceCost(), min(class, o.getSpaceClass())
@@ -121,11 +123,11 @@ func (a *capacityAccount) refuseExcessBytes(operations []*operation) {
 	s := a.store
 	totalBytes, class := a.sumSpaceCosts(operations)
 	hasRoom := func() bool { return a.getUnclaimedBytes()-totalBytes >= a.disk.Load().getFloor(class) }
-	if totalBytes == blockBytes || hasRoom() {
+	if totalBytes == diskio.BlockBytes || hasRoom() {
 		return
 	}
 	isExhausted := a.waitForSpace(hasRoom)
-	disk, unclaimedBytes := a.disk.Load(), a.getUnclaimedBytes()-blockBytes
+	disk, unclaimedBytes := a.disk.Load(), a.getUnclaimedBytes()-diskio.BlockBytes
 	// If nothing can be freed, only a delete can change that, so the group may make a few below their floor.
 	var overdraftBytes int64
 	if isExhausted {

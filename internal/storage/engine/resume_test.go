@@ -13,6 +13,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
 )
 
 const stateFileCount, keysPerStateFile = 3, 60
@@ -36,7 +37,7 @@ func writeStateFiles(t *testing.T, fileSystem vfs.FS, version format.Version) *S
 		}
 		require.NoError(t, s.Close())
 	}
-	require.NoError(t, s.root.requestRebuild(ErrCorrupt))
+	require.NoError(t, requestRebuild(s.root, ErrCorrupt))
 	return s
 }
 
@@ -44,7 +45,7 @@ func changeUnloggedState(t *testing.T, s *Store, key string, change func(*protoc
 	e, err := s.pinEntry(key)
 	require.NoError(t, err)
 	s.mutex.Lock()
-	s.changeState(e, e.summary.partition, 0, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
+	s.changeState(e, e.summary.Partition, 0, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
 		change(&e.state)
 		return retired, true
 	})
@@ -66,16 +67,16 @@ func requireRebuiltKeys(t *testing.T, fileSystem vfs.FS) Recovery {
 
 // recordResumableImages rebuilds the index on a full disk, and returns the first, middle and last crash image with a progress file.
 func recordResumableImages(t *testing.T, fileSystem *vfs.MemFS) (images []*vfs.MemFS) {
-	recorder, salvaged := &crashRecorder{random: rand.New(rand.NewPCG(7, 7))}, directory{fileSystem, testDirectory}.getSalvagedDirectory()
+	recorder, salvaged := &crashRecorder{random: rand.New(rand.NewPCG(7, 7))}, getSalvagedDirectory(diskio.Directory{FS: fileSystem, Path: testDirectory})
 	fileSystem.TestingSetDiskUsage(fullDiskUsage)
 	// A crash image omits a removed file only after a sync of its directory.
 	recovery := requireRebuiltKeys(t, errorfs.Wrap(recorder.wrap(fileSystem), errorfs.InjectorFunc(func(errorfs.Op) error {
-		_ = errors.Join(syncDirectory(fileSystem, salvaged.path), syncDirectory(fileSystem, salvaged.getSalvagedDirectory().path))
+		_ = errors.Join(diskio.SyncDirectory(fileSystem, salvaged.Path), diskio.SyncDirectory(fileSystem, getSalvagedDirectory(salvaged).Path))
 		return nil
 	})))
 	require.False(t, recovery.MayLackMarkers, recovery.Damage)
 	for _, image := range recorder.acknowledge() {
-		if _, err := image.fileSystem.Stat(salvaged.getPath(progressFileName)); err == nil {
+		if _, err := image.fileSystem.Stat(salvaged.GetPath(progressFileName)); err == nil {
 			images = append(images, image.fileSystem)
 		}
 	}
@@ -95,8 +96,8 @@ func TestInterruptedRebuildKeepsItsMarkersWithoutItsIndex(t *testing.T) {
 		case 0:
 			require.NoError(t, image.RemoveAll(s.index.Directory))
 		case 1:
-			require.NoError(t, createDirectory(image, s.index.Directory))
-			require.NoError(t, directory{image, s.index.Directory}.writeFile("marker.manifest.999999.MANIFEST-999999", ""))
+			require.NoError(t, diskio.CreateDirectory(image, s.index.Directory))
+			require.NoError(t, diskio.Directory{FS: image, Path: s.index.Directory}.WriteFile("marker.manifest.999999.MANIFEST-999999", ""))
 		}
 		recovery := requireRebuiltKeys(t, image)
 		require.False(t, recovery.MayLackMarkers, "index=%d: %v", index, recovery.Damage)
@@ -108,7 +109,7 @@ func TestInterruptedRebuildReportsTheLossOfItsStateLog(t *testing.T) {
 	s := writeStateFiles(t, fileSystem, format.Version3)
 	images := recordResumableImages(t, fileSystem)
 	image := images[0]
-	require.NoError(t, errors.Join(image.RemoveAll(s.index.Directory), image.RemoveAll(s.states.log.path)))
+	require.NoError(t, errors.Join(image.RemoveAll(s.index.Directory), image.RemoveAll(s.states.Log.Path)))
 	require.True(t, openStoppedStore(t, newManualOptions(image)).GetRecovery().MayLackMarkers)
 }
 
@@ -116,14 +117,14 @@ func TestInterruptedRebuildReportsTheLossOfItsStateLog(t *testing.T) {
 func TestRebuildDoesNotResumeWithTheIndexOfAnEarlierRelease(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := writeStateFiles(t, fileSystem, format.Version2)
-	salvaged := s.root.getSalvagedDirectory()
-	_, err := vfs.Clone(fileSystem, fileSystem, s.states.log.path, salvaged.path)
-	require.NoError(t, errors.Join(err, s.root.removeFile(rebuildFileName)))
+	salvaged := getSalvagedDirectory(s.root)
+	_, err := vfs.Clone(fileSystem, fileSystem, s.states.Log.Path, salvaged.Path)
+	require.NoError(t, errors.Join(err, s.root.RemoveFile(rebuildFileName)))
 	// Such an index lacks the fragments that the rebuild lands only after the replay.
 	s = openStoppedStore(t, newManualOptions(fileSystem))
-	files := s.states.log.getFiles()
+	files := s.states.Log.GetFiles()
 	changeUnloggedState(t, s, "landed", func(state *protocol.KeyState) { state.Fragments = nil })
-	require.NoError(t, errors.Join(s.Close(), s.root.requestRebuild(ErrCorrupt)))
-	require.NoError(t, salvaged.writeFile(progressFileName, strconv.FormatInt(files[len(files)-1].start, 10)))
+	require.NoError(t, errors.Join(s.Close(), requestRebuild(s.root, ErrCorrupt)))
+	require.NoError(t, salvaged.WriteFile(progressFileName, strconv.FormatInt(files[len(files)-1].Start, 10)))
 	require.True(t, requireRebuiltKeys(t, fileSystem).MayLackMarkers)
 }

@@ -10,6 +10,9 @@ import (
 	"strings"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // salvageMarkers begins a rebuild with the key states in the valid records of the replaced state logs. It
@@ -25,11 +28,11 @@ func (op *opener) salvageMarkers() error {
 
 func (op *opener) salvageStateLog(salvaged salvagedLog) error {
 	s := op.store
-	var replaced stateLog
-	replaced.initialize(salvaged.directory, 0)
-	defer replaced.close()
-	if err := replaced.open(math.MaxInt64); err != nil {
-		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.path, "error", err)
+	var replaced statelog.Log
+	replaced.Initialize(salvaged.Directory, 0)
+	defer replaced.Close()
+	if err := replaced.Open(math.MaxInt64); err != nil {
+		s.options.Logger.Warn("cannot open all of the replaced state log", "directory", replaced.Path, "error", err)
 	}
 	committed := op.salvageCheckpoint(&replaced, salvaged.progress)
 	lacksSpace := op.salvagedLogs[0].progress != 0 || op.lacksRebuildSpace(&replaced)
@@ -38,27 +41,27 @@ func (op *opener) salvageStateLog(salvaged salvagedLog) error {
 			return err
 		}
 	}
-	var r stateRecord
-	reader := stateReader{log: &replaced, position: committed.start}
-	for _, file := range replaced.getFiles() {
-		reader.position, reader.window = max(reader.position, file.start), nil
-		for hasMore := true; hasMore && reader.position < committed.end; {
-			if lacksSpace && findFile(replaced.getFiles(), reader.position) > 0 {
-				if err := op.removeSalvagedFiles(&replaced, reader.position); err != nil {
+	var r statelog.Record
+	reader := statelog.Reader{Log: &replaced, Position: committed.Start}
+	for _, file := range replaced.GetFiles() {
+		reader.Position, reader.Window = max(reader.Position, file.Start), nil
+		for hasMore := true; hasMore && reader.Position < committed.End; {
+			if lacksSpace && statelog.FindFile(replaced.GetFiles(), reader.Position) > 0 {
+				if err := op.removeSalvagedFiles(&replaced, reader.Position); err != nil {
 					return err
 				}
 			}
-			switch err := reader.readRecord(&r); {
+			switch err := reader.ReadRecord(&r); {
 			case errors.Is(err, ErrUnknownFormat):
 				return err
 			case err != nil:
 				op.salvagedPosition = nil
 				op.noteDamage("%v", err)
-				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.window) != 0; hasMore {
-					reader.skipBytes(stateAlignment)
+				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.Window) != 0; hasMore {
+					reader.SkipBytes(statelog.StateAlignment)
 				}
-			case r.kind == stateRecordPut || r.kind == stateRecordRemoval:
-				if err := op.salvageMarker(&r, replaced.boots); err != nil {
+			case r.Kind == statelog.KindPut || r.Kind == statelog.KindRemoval:
+				if err := op.salvageMarker(&r, replaced.Boots); err != nil {
 					return err
 				}
 			}
@@ -70,9 +73,9 @@ func (op *opener) salvageStateLog(salvaged salvagedLog) error {
 	if err := op.checkpointSalvagedMarkers(); err != nil {
 		return err
 	}
-	replaced.close()
+	replaced.Close()
 	defer s.capacity.checkFreeSpace()
-	if err := s.root.retireSalvagedStates(salvaged.directory); err != nil {
+	if err := retireSalvagedStates(s.root, salvaged.Directory); err != nil {
 		return err
 	}
 	return s.RemoveReplacedIndex()
@@ -85,34 +88,34 @@ func (op *opener) checkpointSalvagedMarkers() error {
 		return err
 	}
 	// A restart would not find the damage in those files again.
-	return s.root.getSalvagedDirectory().removeCheckpointCopy()
+	return removeCheckpointCopy(getSalvagedDirectory(s.root))
 }
 
 // removeSalvagedFiles deletes the files of replaced that end at or before position, once a restart would continue from there.
-func (op *opener) removeSalvagedFiles(replaced *stateLog, position int64) error {
+func (op *opener) removeSalvagedFiles(replaced *statelog.Log, position int64) error {
 	if err := op.checkpointSalvagedMarkers(); err != nil {
 		return err
 	}
-	if err := replaced.writeFile(progressFileName, strconv.FormatInt(position, 10)); err != nil {
+	if err := replaced.WriteFile(progressFileName, strconv.FormatInt(position, 10)); err != nil {
 		return err
 	}
 	defer op.store.capacity.checkFreeSpace()
-	return replaced.removeCompactedFiles(position)
+	return replaced.RemoveCompactedFiles(position)
 }
 
 // salvageCheckpoint takes the named records and the log position from the checkpointCopy of replaced, and returns the
 // range of its state records from progress. Without a copy, that range is unlimited.
-func (op *opener) salvageCheckpoint(replaced *stateLog, progress int64) stateLogRange {
+func (op *opener) salvageCheckpoint(replaced *statelog.Log, progress int64) statelog.Range {
 	s := op.store
-	c, err := replaced.readCheckpointCopy()
+	c, err := readCheckpointCopy(replaced)
 	if err == nil {
-		c.header.states.start = max(c.header.states.start, progress)
-		err = replaced.checkCoverage(*c.header.states)
+		c.header.states.Start = max(c.header.states.Start, progress)
+		err = replaced.CheckCoverage(*c.header.states)
 	}
 	if err != nil {
 		op.noteDamage("cannot verify that the state log is complete: %v", err)
 		op.salvagedPosition = nil
-		return stateLogRange{end: math.MaxInt64}
+		return statelog.Range{End: math.MaxInt64}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -126,11 +129,11 @@ func (op *opener) salvageCheckpoint(replaced *stateLog, progress int64) stateLog
 
 // lacksRebuildSpace reports whether the disk cannot hold a new state log, its garbage and its reserve beside replaced. The
 // rebuild then deletes each replaced file once a checkpoint has its markers.
-func (op *opener) lacksRebuildSpace(replaced *stateLog) bool {
+func (op *opener) lacksRebuildSpace(replaced *statelog.Log) bool {
 	const spaceFactor = 3
 	var replacedBytes int64
-	for _, f := range replaced.getFiles() {
-		if info, err := f.file.Stat(); err == nil {
+	for _, f := range replaced.GetFiles() {
+		if info, err := f.File.Stat(); err == nil {
 			replacedBytes += info.Size()
 		}
 	}
@@ -138,21 +141,21 @@ func (op *opener) lacksRebuildSpace(replaced *stateLog) bool {
 	return op.store.capacity.spareBytes.Load() < spaceFactor*replacedBytes
 }
 
-func (op *opener) salvageMarker(r *stateRecord, boots *bootTable) error {
+func (op *opener) salvageMarker(r *statelog.Record, boots *statelog.BootTable) error {
 	s := op.store
-	e, err := s.pinEntry(r.key)
+	e, err := s.pinEntry(r.Key)
 	if err != nil {
 		return err
 	}
 	defer e.unpin()
 	state, summary := protocol.KeyState{}, e.summary
-	if r.kind == stateRecordPut {
-		if state, summary, err = decodeKeyState(r.value, boots); err != nil {
+	if r.Kind == statelog.KindPut {
+		if state, summary, err = statelog.DecodeKeyState(r.Value, boots); err != nil {
 			return err
 		}
 	}
 	s.mutex.Lock()
-	s.changeState(e, summary.partition, 0, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
+	s.changeState(e, summary.Partition, 0, func(retired []protocol.Fragment) ([]protocol.Fragment, bool) {
 		restoreState(&e.state, state)
 		return retired, true
 	})
@@ -172,9 +175,9 @@ func restoreState(state *protocol.KeyState, source protocol.KeyState) {
 // applyToFragments applies a mutation that the salvaged state already includes, to retire the fragments that it has retired.
 // Its other effects could undo a later mutation whose segment is gone. It requires Store.mutex.
 func (op *opener) applyToFragments(o *operation) {
-	op.store.changeState(o.entry, o.partition, 0, func(retired []protocol.Fragment) (_ []protocol.Fragment, isChanged bool) {
+	op.store.changeState(o.entry, o.Partition, 0, func(retired []protocol.Fragment) (_ []protocol.Fragment, isChanged bool) {
 		salvaged := o.entry.state
-		retired, isChanged = o.entry.state.Apply(&o.mutation, retired)
+		retired, isChanged = o.entry.state.Apply(&o.Mutation, retired)
 		restoreState(&o.entry.state, salvaged)
 		return retired, isChanged
 	})
@@ -194,9 +197,9 @@ func (op *opener) replayCheckpointedLog() error {
 		return err
 	}
 	end := op.salvagedPosition
-	spans = slices.DeleteFunc(spans, func(span replaySpan) bool { return span.segment > end.segment })
-	if last := len(spans) - 1; last >= 0 && spans[last].segment == end.segment {
-		spans[last].end = end.offset
+	spans = slices.DeleteFunc(spans, func(span replaySpan) bool { return span.segment > end.Segment })
+	if last := len(spans) - 1; last >= 0 && spans[last].segment == end.Segment {
+		spans[last].end = end.Offset
 	}
 	return op.replaySpans(spans)
 }
@@ -204,16 +207,16 @@ func (op *opener) replayCheckpointedLog() error {
 // salvageCompactedSegments lands the records of the segments that compaction has written, and of the fragment log.
 func (op *opener) salvageCompactedSegments() error {
 	for _, id := range slices.Sorted(maps.Keys(op.store.segments.byID)) {
-		err := op.withGroupReader(id, func(reader *groupReader) error {
+		err := op.withGroupReader(id, func(reader *logrecord.GroupReader) error {
 			for offset := uint32(0); ; {
-				header, isFound, err := reader.findGroup(offset)
-				if !isFound || header.previous != noPredecessor {
+				header, isFound, err := reader.FindGroup(offset)
+				if !isFound || header.Previous != logrecord.NoPredecessor {
 					return err
 				}
 				if err := op.replayGroup(reader, &header, true); err != nil {
 					return err
 				}
-				offset = header.getEnd()
+				offset = header.GetEnd()
 			}
 		})
 		if err != nil {
@@ -227,7 +230,7 @@ func (op *opener) salvageCompactedSegments() error {
 // in any order, so blobs are assembled after the replay.
 type salvagedBlob struct {
 	// land is the latest valid record, without its bytes, and location where it is.
-	land     record
+	land     logrecord.Record
 	location protocol.Location
 	pieces   []salvagedPiece
 	// size is that of the whole blob, if hasEnd.
@@ -241,26 +244,26 @@ type salvagedBlob struct {
 
 type salvagedPiece struct {
 	start int64
-	extent
+	logrecord.Extent
 	isCorrupt bool
 }
 
 // salvageRecord takes a piece or a composition.
 func (op *opener) salvageRecord(o *operation) {
-	b := op.salvaged[o.blobID]
+	b := op.salvaged[o.BlobID]
 	if b == nil {
 		b = new(salvagedBlob)
-		op.salvaged[o.blobID] = b
+		op.salvaged[o.BlobID] = b
 	}
-	if b.land.kind == 0 || !o.isCorrupt {
-		b.land, b.location = o.record, o.location
-		b.land.key, b.land.data = strings.Clone(o.key), nil
+	if b.land.Kind == 0 || !o.isCorrupt {
+		b.land, b.location = o.Record, o.location
+		b.land.Key, b.land.Data = strings.Clone(o.Key), nil
 	}
-	end := o.pieceOffset + int64(len(o.data))
-	if len(o.data) != 0 {
-		b.pieces = append(b.pieces, salvagedPiece{o.pieceOffset, extent{end, o.location}, o.isCorrupt})
+	end := o.PieceOffset + int64(len(o.Data))
+	if len(o.Data) != 0 {
+		b.pieces = append(b.pieces, salvagedPiece{o.PieceOffset, logrecord.Extent{End: end, Location: o.location}, o.isCorrupt})
 	}
-	if !o.hasMore && !o.isCorrupt {
+	if !o.HasMore && !o.isCorrupt {
 		b.size, b.hasEnd = end, true
 	}
 }
@@ -270,26 +273,26 @@ func (op *opener) assembleBlob(b *salvagedBlob) {
 	if b.blob != nil {
 		return
 	}
-	b.blob = &blob{id: b.land.blobID, isFinished: true, extents: b.land.children}
+	b.blob = &blob{id: b.land.BlobID, isFinished: true, extents: b.land.Children}
 	b.hasBytes, b.isComplete = len(b.pieces) != 0, b.hasEnd
-	for index, e := range b.land.children {
-		if child := op.salvaged[e.getBlobID()]; child == nil {
-			b.blob.extents[index].location = missingLocation
+	for index, e := range b.land.Children {
+		if child := op.salvaged[e.GetBlobID()]; child == nil {
+			b.blob.extents[index].Location = missingLocation
 		} else {
 			op.assembleBlob(child)
 			b.hasBytes, b.isComplete = b.hasBytes || child.hasBytes, b.isComplete && child.isComplete
 		}
 	}
 	slices.SortFunc(b.pieces, func(x, y salvagedPiece) int {
-		return cmp.Or(cmp.Compare(x.start, y.start), cmp.Compare(packFlag(x.isCorrupt, 1), packFlag(y.isCorrupt, 1)))
+		return cmp.Or(cmp.Compare(x.start, y.start), cmp.Compare(diskio.PackFlag(x.isCorrupt, 1), diskio.PackFlag(y.isCorrupt, 1)))
 	})
 	for index, piece := range b.pieces {
 		// The offset or the length of a corrupt piece may be wrong, and must not displace the next one.
-		if next := b.pieces[min(index+1, len(b.pieces)-1)]; piece.isCorrupt && piece.start < next.start && next.start < piece.end {
+		if next := b.pieces[min(index+1, len(b.pieces)-1)]; piece.isCorrupt && piece.start < next.start && next.start < piece.End {
 			continue
 		}
 		if b.blob.appendGap(piece.start); b.blob.getSize() == piece.start {
-			b.blob.extents, b.isComplete = append(b.blob.extents, piece.extent), b.isComplete && !piece.isCorrupt
+			b.blob.extents, b.isComplete = append(b.blob.extents, piece.Extent), b.isComplete && !piece.isCorrupt
 		}
 	}
 	b.blob.appendGap(b.size)
@@ -303,7 +306,7 @@ func (op *opener) landSalvagedBlobs() error {
 	for _, b := range blobs {
 		op.assembleBlob(b)
 	}
-	getRank := func(b *salvagedBlob) uint8 { return packFlag(!b.isComplete, 2) | packFlag(!b.hasEnd, 1) }
+	getRank := func(b *salvagedBlob) uint8 { return diskio.PackFlag(!b.isComplete, 2) | diskio.PackFlag(!b.hasEnd, 1) }
 	slices.SortFunc(blobs, func(x, y *salvagedBlob) int { return cmp.Compare(getRank(x), getRank(y)) })
 	for _, b := range blobs {
 		if !b.isComplete && !b.hasBytes {
@@ -324,17 +327,17 @@ func (op *opener) landSalvagedBlobs() error {
 
 func (op *opener) landSalvagedBlob(b *salvagedBlob) (err error) {
 	s := op.store
-	o := operation{record: b.land}
-	if o.entry, err = s.pinEntry(o.key); err != nil {
+	o := operation{Record: b.land}
+	if o.entry, err = s.pinEntry(o.Key); err != nil {
 		return err
 	}
 	defer o.entry.unpin()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if findSameFragment(o.entry.state.Fragments, &o.mutation.Fragment) < 0 {
+	if findSameFragment(o.entry.state.Fragments, &o.Mutation.Fragment) < 0 {
 		op.referenceSalvagedBlob(b)
-		o.mutation.Fragment.IsDamaged = !b.isComplete
-		s.landFragment(&o, b.blob.id.getLocation(), b.blob.getSize(), 0)
+		o.Mutation.Fragment.IsDamaged = !b.isComplete
+		s.landFragment(&o, b.blob.id.GetLocation(), b.blob.getSize(), 0)
 	}
 	return nil
 }
@@ -346,14 +349,14 @@ func (op *opener) referenceSalvagedBlob(b *salvagedBlob) {
 	if s.checkpointer.markBlobDirty(b.blob); b.blob.referenceCount > 1 {
 		return
 	}
-	if b.land.kind == recordComposition {
+	if b.land.Kind == logrecord.KindComposition {
 		s.keepCompositionRecord(b.blob, b.location)
 	}
 	for _, e := range b.blob.extents {
-		if isBlobLocation(e.location) {
-			op.referenceSalvagedBlob(op.salvaged[e.getBlobID()])
-		} else if e.location != missingLocation {
-			s.space.addLiveRecord(e.location)
+		if logrecord.IsBlobLocation(e.Location) {
+			op.referenceSalvagedBlob(op.salvaged[e.GetBlobID()])
+		} else if e.Location != missingLocation {
+			s.space.addLiveRecord(e.Location)
 		}
 	}
 }

@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // Sequence numbers the applied changes of one store, from 1.
-type Sequence uint64
+type Sequence = statelog.Sequence
 
 // Position is a point in the change history of a store that stays meaningful across restarts. The
 // zero Position is before every change.
@@ -28,21 +29,14 @@ type Item struct {
 }
 
 // Filter selects the keys of ScanPartition.
-type Filter uint8
+type Filter = statelog.Filter
 
-// The values are part of the format.
+// The values of Filter. Package statelog says which keys each selects.
 const (
-	// FilterAll selects every key: the change feed.
-	FilterAll Filter = iota
-	// FilterNeedsRepair selects the keys with KeyState.NeedsRepair.
-	FilterNeedsRepair
-	// FilterReclaimable selects the keys with KeyState.IsReclaimable.
-	FilterReclaimable
-	// FilterConsensus selects the keys with a KeyState.Consensus.
-	FilterConsensus
-	filterCount
-	// The index has a key count for each filter below countedFilterCount.
-	countedFilterCount = FilterConsensus
+	FilterAll         = statelog.FilterAll
+	FilterNeedsRepair = statelog.FilterNeedsRepair
+	FilterReclaimable = statelog.FilterReclaimable
+	FilterConsensus   = statelog.FilterConsensus
 )
 
 // Page is one result of ScanPartition.
@@ -84,7 +78,7 @@ type change struct {
 	sequence Sequence
 	// key is set if the change is cached, and otherwise it is in the state record of stored.
 	key    string
-	stored tableEntry
+	stored statelog.TableEntry
 }
 
 // feedSnapshot is the start of the feed of one partition and filter at the sequence end.
@@ -107,7 +101,7 @@ func (s *Store) ScanPartition(partition protocol.PartitionID, filter Filter, aft
 // ScanUnsettled is ScanPartition that may leave out, unread, the keys without a Consensus whose state IsSettled
 // with a fragment among omitted.
 func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, after Position, limit int) (Page, error) {
-	if filter >= filterCount || limit <= 0 {
+	if filter >= statelog.FilterCount || limit <= 0 {
 		return Page{}, fmt.Errorf("%w: filter=%d, limit=%d", ErrInvalid, filter, limit)
 	}
 	start := s.ResolvePosition(after)
@@ -119,29 +113,29 @@ func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omi
 		if len(page.Records) == limit {
 			return page, nil
 		}
-		var r stateRecord
-		readItem := func() (Item, keySummary, error) { return s.readItem(next.key) }
-		if next.stored.fingerprint != 0 {
-			if err := s.states.log.readRecord(&r, &next.stored, &memory, true); err != nil && s.states.getCommitted().start != feed.logStart {
+		var r statelog.Record
+		readItem := func() (Item, statelog.Summary, error) { return s.readItem(next.key) }
+		if next.stored.Fingerprint != 0 {
+			if err := s.states.Log.ReadRecord(&r, &next.stored, &memory, true); err != nil && s.states.GetCommitted().Start != feed.logStart {
 				return page, nil // Compaction may have moved the record, and the next page finds it.
 			} else if err != nil {
 				return Page{}, fmt.Errorf("scan partition=%d: %w", partition, s.handleStateError(err))
 			}
-			readItem = func() (Item, keySummary, error) { return s.decodeItem(&r, &next.stored) }
+			readItem = func() (Item, statelog.Summary, error) { return s.decodeItem(&r, &next.stored) }
 		}
 		item, summary, err := readItem()
 		if err != nil {
 			return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
 		}
 		// A table entry is stale if the key has a later change within the snapshot.
-		isStale := summary.sequence != next.sequence && summary.sequence <= feed.end
-		if summary.matches[filter] && summary.partition == partition && !isStale {
+		isStale := summary.Sequence != next.sequence && summary.Sequence <= feed.end
+		if summary.Matches[filter] && summary.Partition == partition && !isStale {
 			page.Records = slices.Grow(page.Records, min(len(feed.changes)-index, limit-len(page.Records)))
 			page.Records = append(page.Records, protocol.Record{Key: item.Key, Sequence: uint64(item.Sequence), KeyState: item.State})
 		}
 		page.Next.Sequence = next.sequence
 	}
-	if s.states.isClosed.Load() {
+	if s.states.IsClosed.Load() {
 		return Page{}, ErrClosed
 	}
 	if !feed.isTruncated {
@@ -156,18 +150,18 @@ func (s *Store) IsLatestChange(key string, sequence Sequence) bool {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e := shard.table.find(hash, key); e != nil {
-		return e.summary.sequence == sequence
+		return e.summary.Sequence == sequence
 	}
-	var storage [2]tableEntry
-	return slices.ContainsFunc(s.states.appendCandidates(storage[:0], hash, key), func(e tableEntry) bool { return e.getSequence() == sequence })
+	var storage [2]statelog.TableEntry
+	return slices.ContainsFunc(s.states.AppendCandidates(storage[:0], hash, key), func(e statelog.TableEntry) bool { return e.GetSequence() == sequence })
 }
 
 func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (feed feedSnapshot) {
 	// An entry leaves the list of changes only after the table has its state.
-	s.states.publishMutex.RLock()
+	s.states.PublishMutex.RLock()
 	s.mutex.Lock()
-	feed.end, feed.logStart = s.sequence, s.states.committed.start
-	needsTables, isCounted := false, filter < countedFilterCount
+	feed.end, feed.logStart = s.sequence, s.states.Committed.Start
+	needsTables, isCounted := false, filter < statelog.CountedFilterCount
 	if p := s.partitions[partition]; p != nil && (!isCounted || p.keyCounts[filter] != 0) && p.lastSequence > start {
 		matchCount := int64(0)
 		for _, recent := range p.changes {
@@ -186,13 +180,13 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omit
 	}
 	s.mutex.Unlock()
 	if needsTables {
-		for _, table := range s.states.partitionTables[partition] {
-			for _, stored := range table.findOldest(filter, omitted, start, limit+1) {
-				feed.changes = append(feed.changes, change{sequence: stored.getSequence(), stored: stored})
+		for _, table := range s.states.PartitionTables[partition] {
+			for _, stored := range table.FindOldest(filter, omitted, start, limit+1) {
+				feed.changes = append(feed.changes, change{sequence: stored.GetSequence(), stored: stored})
 			}
 		}
 	}
-	s.states.publishMutex.RUnlock()
+	s.states.PublishMutex.RUnlock()
 	slices.SortFunc(feed.changes, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
 	feed.changes = slices.CompactFunc(feed.changes, func(a, b change) bool { return a.sequence == b.sequence })
 	if feed.isTruncated = len(feed.changes) > limit; feed.isTruncated {

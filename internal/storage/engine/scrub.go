@@ -6,6 +6,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // ScrubOptions configures Scrub.
@@ -76,8 +77,8 @@ func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceE
 		return paceErr
 	}
 	readErr := s.followMoves(item.Key, fragment, func(current protocol.Fragment) (err error) {
-		if isBlobLocation(current.Location) {
-			return s.visitPieces(blobID(current.Location.Segment), pace)
+		if logrecord.IsBlobLocation(current.Location) {
+			return s.visitPieces(logrecord.BlobID(current.Location.Segment), pace)
 		}
 		if c.buffer, err = s.readSingleRecord(c.buffer[:0], item.Key, &current, true); err != nil {
 			return err
@@ -90,7 +91,7 @@ func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceE
 	case readErr != nil:
 		_ = s.handleReadError(item.Key, fragment, readErr)
 		return errors.Join(pace(nil), s.watchdog.getFailure())
-	case isBlobLocation(fragment.Location) && s.GetFormat() >= format.Version2:
+	case logrecord.IsBlobLocation(fragment.Location) && s.GetFormat() >= format.Version2:
 		if err := s.restoreCompositionRecord(item, fragment); err != nil {
 			s.logFailure("cannot log a composition", err)
 		}
@@ -100,13 +101,13 @@ func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceE
 
 // restoreCompositionRecord logs a composition of format 1 again, because compaction discards its record.
 func (s *Store) restoreCompositionRecord(item *Item, fragment *protocol.Fragment) error {
-	b, err := s.copyBlob(blobID(fragment.Location.Segment))
+	b, err := s.copyBlob(logrecord.BlobID(fragment.Location.Segment))
 	if !b.isComposed() || b.composition.Length != 0 {
 		return err
 	}
 	o := newOperation(len(item.Key))
-	o.record = record{kind: recordComposition, key: item.Key, partition: item.Partition, blobID: b.id, children: b.extents, movedFrom: missingLocation}
-	o.mutation.Fragment = *fragment
+	o.Record = logrecord.Record{Kind: logrecord.KindComposition, Key: item.Key, Partition: item.Partition, BlobID: b.id, Children: b.extents, MovedFrom: missingLocation}
+	o.Mutation.Fragment = *fragment
 	var batch operationBatch
 	batch.submit(s, o)
 	return batch.wait()

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const (
@@ -88,15 +90,13 @@ type segmentTable struct {
 }
 
 func (t *segmentTable) getPath(id uint64) string {
-	return t.fs.PathJoin(t.directory, formatNumberedName(id, segmentSuffix))
+	return t.fs.PathJoin(t.directory, diskio.FormatNumberedName(id, segmentSuffix))
 }
-
-func getCounter(id uint64) uint32 { return uint32(id >> 32) }
 
 func (t *segmentTable) add(g *segment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID[g.id], t.ids[getCounter(g.id)] = g, g.id
+	t.byID[g.id], t.ids[logrecord.GetSegmentCounter(g.id)] = g, g.id
 }
 
 // findID returns the ID of the segment with counter, or 0.
@@ -145,7 +145,7 @@ func (t *segmentTable) getFile(g *segment) (vfs.File, error) {
 
 // attachFile makes file that of the pinned segment g, unless it has one, and returns the one in use.
 func (t *segmentTable) attachFile(g *segment, file vfs.File) (vfs.File, error) {
-	disableAccessTimes(file)
+	diskio.DisableAccessTimes(file)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
@@ -186,7 +186,7 @@ func (t *segmentTable) tryRemove(g *segment) bool {
 	}
 	t.closeFile(g)
 	delete(t.byID, g.id)
-	delete(t.ids, getCounter(g.id))
+	delete(t.ids, logrecord.GetSegmentCounter(g.id))
 	return true
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/statelog"
 	"ecstore/internal/testutil/faultfs"
 )
 
@@ -45,7 +47,7 @@ func writeKeysAndSnapshot(t *testing.T, s *Store) {
 	requestCheckpoint(t, s)
 	waitUntil(t, "a snapshot", func() bool {
 		s.checkpointer.due.notify()
-		return s.states.snapshotBytes.Load() != 0
+		return s.states.SnapshotBytes.Load() != 0
 	})
 }
 
@@ -61,7 +63,7 @@ func compactAllSegments(t *testing.T, options Options, beforeCompaction func()) 
 	require.NoError(t, s.checkpointer.writeCheckpoint())
 	s.space.freeEmptySegments(0)
 	s.space.deleteFreeFiles(0)
-	require.NoError(t, syncDirectory(s.fs, s.segments.directory))
+	require.NoError(t, diskio.SyncDirectory(s.fs, s.segments.directory))
 	require.NoError(t, s.Close())
 }
 
@@ -71,7 +73,7 @@ func TestCompactionOfFragmentsReadsNoState(t *testing.T) {
 	s := openStore(t, options)
 	writeStoredKeys(t, s)
 	require.NoError(t, s.Close())
-	compactAllSegments(t, options, func() { fileSystem.SetReadError(stateFileSuffix, syscall.EIO) })
+	compactAllSegments(t, options, func() { fileSystem.SetReadError(statelog.StateFileSuffix, syscall.EIO) })
 	fileSystem.SetReadError("", nil)
 	requireStoredKeys(t, openStore(t, options))
 }
@@ -109,7 +111,7 @@ func TestUnusableSnapshotLosesNothing(t *testing.T) {
 	writeKeysAndSnapshot(t, s)
 	require.NoError(t, s.Close())
 	compactAllSegments(t, newManualOptions(original), func() {})
-	path, size := s.states.log.getPath(snapshotFileName), s.states.snapshotBytes.Load()
+	path, size := s.states.Log.GetPath(statelog.SnapshotFileName), s.states.SnapshotBytes.Load()
 	requireReplay := func(change func(*Options)) {
 		options := newManualOptions(cloneSynced(original))
 		change(&options)
@@ -146,7 +148,7 @@ func TestRebuildRecoversMarkersFromTheStateLog(t *testing.T) {
 	writeVersion(t, s, "later", 1, 100)
 	require.NoError(t, s.Close())
 	compactAllSegments(t, options, func() {})
-	require.NoError(t, s.root.writeFile(rebuildFileName, ""))
+	require.NoError(t, s.root.WriteFile(rebuildFileName, ""))
 	s = openStore(t, newTestOptions(fileSystem))
 	requireStoredKeys(t, s)
 	require.Equal(t, newCommit(1).State, getState(t, s, "later").State)
@@ -160,7 +162,7 @@ func TestRebuildSurvivesACrashAtEveryFileOperation(t *testing.T) {
 	writeSmallAndLarge(t, s)
 	require.NoError(t, s.Close())
 	compactAllSegments(t, newManualOptions(fileSystem), func() {})
-	require.NoError(t, s.root.writeFile(rebuildFileName, ""))
+	require.NoError(t, s.root.WriteFile(rebuildFileName, ""))
 	recorder := &crashRecorder{random: rand.New(rand.NewPCG(2, 2))}
 	require.NoError(t, openStore(t, newManualOptions(recorder.wrap(fileSystem))).Close())
 	for _, image := range recorder.acknowledge() {
@@ -175,7 +177,7 @@ func TestMissingStateFileIsFoundDespiteASnapshot(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := openStore(t, newManualOptions(fileSystem))
 	writeKeysAndSnapshot(t, s)
-	require.NoError(t, errors.Join(s.Close(), fileSystem.Remove(s.states.log.getFilePath(0))))
+	require.NoError(t, errors.Join(s.Close(), fileSystem.Remove(s.states.Log.GetFilePath(0))))
 	s = openStore(t, newManualOptions(fileSystem))
 	require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt)
 	requireVersion(t, s, formatStoredKey(1), 1, storedFragmentBytes)
@@ -192,7 +194,7 @@ func TestDamagedStateLogLosesNoFragment(t *testing.T) {
 	require.NoError(t, s.Close())
 	compactAllSegments(t, newManualOptions(original), func() {})
 	const damagedNumber = 500
-	firstFile := s.states.log.getFilePath(0)
+	firstFile := s.states.Log.GetFilePath(0)
 	for name, test := range map[string]struct {
 		damage      func(vfs.FS)
 		markerCount int
@@ -203,7 +205,7 @@ func TestDamagedStateLogLosesNoFragment(t *testing.T) {
 			flipBit(t, fileSystem, firstFile, int64(strings.Index(string(content), formatStoredKey(damagedNumber))), 0)
 		}, storedKeyCount - 1},
 		"missing file":      {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.Remove(firstFile)) }, 0},
-		"missing directory": {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.RemoveAll(s.states.log.path)) }, 0},
+		"missing directory": {func(fileSystem vfs.FS) { require.NoError(t, fileSystem.RemoveAll(s.states.Log.Path)) }, 0},
 	} {
 		options, failures := newManualOptions(cloneSynced(original)), make(chan error, 1)
 		options.OnFailure = func(cause error) { failures <- cause }
@@ -242,12 +244,12 @@ func TestStateLogGarbageIsBounded(t *testing.T) {
 	require.NoError(t, s.Close())
 	fileBytes := 0
 	for path, content := range readFiles(t, fileSystem, stateDirectoryName) {
-		if strings.HasSuffix(path, stateFileSuffix) {
+		if strings.HasSuffix(path, statelog.StateFileSuffix) {
 			fileBytes += len(content)
 		}
 	}
-	require.Greater(t, s.states.committed.end, 5*s.states.committed.liveBytes)
-	require.Less(t, int64(fileBytes), 3*s.states.committed.liveBytes)
+	require.Greater(t, s.states.Committed.End, 5*s.states.Committed.LiveBytes)
+	require.Less(t, int64(fileBytes), 3*s.states.Committed.LiveBytes)
 	requireStoredKeys(t, openStore(t, newManualOptions(fileSystem)))
 }
 
@@ -263,9 +265,9 @@ func TestStateLogKeepsNoCompactedPrefixOfALargeCheckpoint(t *testing.T) {
 		requestCheckpoint(t, s)
 	}
 	require.NoError(t, s.Close())
-	committed := s.states.committed
-	fileBytes := committed.end - s.states.log.getFiles()[0].start
-	require.LessOrEqual(t, fileBytes, committed.liveBytes+committed.liveBytes/idleStateGarbageDivisor+stateSlackBytes)
+	committed := s.states.Committed
+	fileBytes := committed.End - s.states.Log.GetFiles()[0].Start
+	require.LessOrEqual(t, fileBytes, committed.LiveBytes+committed.LiveBytes/statelog.IdleStateGarbageDivisor+statelog.StateSlackBytes)
 }
 
 func TestCopyFlagAndCopyBytesSurviveRecovery(t *testing.T) {
@@ -306,10 +308,10 @@ func TestCheckpointBoundsTheMemoryOfItsCopies(t *testing.T) {
 	}
 	// The oldest records stay live, and the later ones become garbage.
 	commitKeys("cold")
-	for s.checkpointer.stateBatch.copiedBytes == 0 {
+	for s.checkpointer.stateBatch.CopiedBytes == 0 {
 		commitKeys("hot")
 	}
-	require.Less(t, s.checkpointer.stateBatch.copiedBytes, minCompactionBytes+2*valueBytes)
+	require.Less(t, s.checkpointer.stateBatch.CopiedBytes, statelog.MinCompactionBytes+2*valueBytes)
 	require.Less(t, s.checkpointer.dirty.dueMemoryBytes, s.checkpointer.dueMemoryBytes/2, "compaction must outrun the writes")
 }
 
@@ -328,6 +330,44 @@ func TestIdleStateLogSettlesAtAFifthOfGarbage(t *testing.T) {
 		defer s.mutex.Unlock()
 		return !s.checkpointer.dirty.isScheduled && s.checkpointer.unfinished == nil
 	})
-	committed := s.states.getCommitted()
-	require.LessOrEqual(t, committed.end-committed.start, committed.liveBytes*6/5+2*stateSlackBytes)
+	committed := s.states.GetCommitted()
+	require.LessOrEqual(t, committed.End-committed.Start, committed.LiveBytes*6/5+2*statelog.StateSlackBytes)
+}
+
+func findCollidingKeys(s *Store) (first, second string) {
+	seen := make(map[uint32]string)
+	for number := 0; ; number++ {
+		key := fmt.Sprint("key", number)
+		fingerprint := statelog.GetFingerprint(s.states.HashKey(key))
+		if other, exists := seen[fingerprint]; exists && s.states.FindTable(other) == s.states.FindTable(key) {
+			return other, key
+		}
+		seen[fingerprint] = key
+	}
+}
+
+func TestKeysWithOneFingerprintStaySeparate(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	s := openStore(t, options)
+	first, second := findCollidingKeys(s)
+	// The snapshot keeps the seed across restarts, which empty the cache.
+	writeKeysAndSnapshot(t, s)
+	restart := func() {
+		require.NoError(t, s.Close())
+		s = openStore(t, options)
+		require.Equal(t, statelog.GetFingerprint(s.states.HashKey(first)), statelog.GetFingerprint(s.states.HashKey(second)))
+	}
+	writeVersion(t, s, first, 1, 100)
+	restart()
+	require.Nil(t, getState(t, s, second).State.Marker)
+	writeVersion(t, s, second, 2, 200)
+	restart()
+	_, _, hasDigest := s.TryGetDigest(first)
+	require.False(t, hasDigest)
+	requireVersion(t, s, first, 1, 100)
+	writeVersion(t, s, second, 3, 300)
+	require.NoError(t, s.Apply(first, testPartition, &protocol.Mutation{Kind: protocol.MutationForget, State: newCommit(1).State}, nil))
+	restart()
+	require.Nil(t, getState(t, s, first).State.Marker)
+	requireVersion(t, s, second, 3, 300)
 }

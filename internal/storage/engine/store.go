@@ -13,20 +13,24 @@ import (
 	"golang.org/x/time/rate"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
+	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 // Store is an open data directory. It owns the in-memory state of the keys, and one component for each job that
 // changes the files.
 //
 // The lock order is compactor.mutex, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
-// stateIndex.publishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
+// Index.PublishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
 // completions, and only the mutexes of the compactor and of the capacityAccount are held during I/O. Reading a cached key
 // or a single-record fragment takes neither applyMutex nor Store.mutex.
 type Store struct {
 	// The fields of this block are immutable after Open.
 	options  Options
 	fs       vfs.FS
-	root     directory
+	root     diskio.Directory
 	lock     io.Closer
 	opened   time.Time
 	recovery Recovery
@@ -36,9 +40,9 @@ type Store struct {
 	opener *opener
 
 	cache    *keyCache
-	index    *index
-	states   *stateIndex
-	monitor  *callMonitor
+	index    *indexdb.Index
+	states   *statelog.Index
+	monitor  *diskio.CallMonitor
 	segments segmentTable
 	retired  retiredTable
 	uploads  uploadTable
@@ -71,23 +75,23 @@ type appliedState struct {
 	sequence   Sequence
 	applied    appliedPosition
 	partitions map[protocol.PartitionID]*partitionState
-	keyCounts  [countedFilterCount]int64
+	keyCounts  [statelog.CountedFilterCount]int64
 	// copyBytes is Stats.CopyBytes.
 	copyBytes int64
 	named     map[string][]byte
-	blobs     map[blobID]*blob
-	releases  map[blobID]release
+	blobs     map[logrecord.BlobID]*blob
+	releases  map[logrecord.BlobID]release
 	// retiredBuffer is scratch space for changeState.
 	retiredBuffer []protocol.Fragment
 }
 
-func newStore(options Options, root directory) *Store {
+func newStore(options Options, root diskio.Directory) *Store {
 	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		cache: newKeyCache(entryBytes), states: newStateIndex(directory{root.fs, root.getPath(stateDirectoryName)}, options.PartitionCount, options.SegmentBytes),
+		cache: newKeyCache(entryBytes), states: statelog.NewIndex(diskio.Directory{FS: root.FS, Path: root.GetPath(stateDirectoryName)}, options.PartitionCount, options.SegmentBytes),
 		segments: segmentTable{
-			fs: options.FS, directory: root.getPath(segmentDirectoryName),
+			fs: options.FS, directory: root.GetPath(segmentDirectoryName),
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
@@ -97,23 +101,23 @@ func newStore(options Options, root directory) *Store {
 			applied:    appliedPosition{isSealed: true},
 			partitions: make(map[protocol.PartitionID]*partitionState),
 			named:      make(map[string][]byte),
-			blobs:      make(map[blobID]*blob),
-			releases:   make(map[blobID]release),
+			blobs:      make(map[logrecord.BlobID]*blob),
+			releases:   make(map[logrecord.BlobID]release),
 		},
 		closing: make(chan struct{}), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
-	s.opener = &opener{store: s, salvaged: make(map[blobID]*salvagedBlob)}
+	s.opener = &opener{store: s, salvaged: make(map[logrecord.BlobID]*salvagedBlob)}
 	s.space = spaceAccount{store: s, empty: make(map[*segment]struct{}), missing: make(map[*segment]bool)}
 	s.watchdog = watchdog{store: s, failures: make(chan error, 1), listingDue: newSignal()}
-	s.compactor = compactor{store: s, output: logWriter{previous: noPredecessor}, wakeup: newSignal()}
+	s.compactor = compactor{store: s, output: logWriter{previous: logrecord.NoPredecessor}, wakeup: newSignal()}
 	s.committer.initialize(s)
 	s.checkpointer.initialize(s, entryBytes*5/8)
 	s.capacity.initialize(s)
-	s.index = newIndex(indexOptions{
-		FS: options.FS, Directory: root.getPath(indexDirectoryName), CacheBytes: indexCacheBytes / heapFactor, Logger: options.Logger,
+	s.index = indexdb.New(indexdb.Options{
+		FS: options.FS, Directory: root.GetPath(indexDirectoryName), CacheBytes: indexCacheBytes / heapFactor, Logger: options.Logger,
 		OnDamage: s.watchdog.handleIndexDamage, CheckDirectory: s.watchdog.checkDirectory,
 	})
-	s.monitor = s.states.log.monitor
+	s.monitor = s.states.Log.Monitor
 	s.lastBlobID.Store(rand.Uint64())
 	return s
 }
@@ -151,8 +155,8 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() {
-	s.states.close()
-	s.index.close()
+	s.states.Close()
+	s.index.Close()
 	s.segments.close()
 }
 

@@ -168,10 +168,10 @@ func TestDirectoryIsLockedAndVersioned(t *testing.T) {
 	require.ErrorContains(t, err, "lock")
 	require.NoError(t, s.Close())
 
-	require.NoError(t, s.root.writeFile(formatFileName, "ecstore store format 5\n"))
+	require.NoError(t, s.root.WriteFile(formatFileName, "ecstore store format 5\n"))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
-	require.NoError(t, s.root.removeFile(formatFileName))
+	require.NoError(t, s.root.RemoveFile(formatFileName))
 	require.NoError(t, vfs.Default.MkdirAll(s.segments.getPath(1), 0o700))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)

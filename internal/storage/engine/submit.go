@@ -9,6 +9,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // controlQueueBytes admits barriers, named records and compaction when client changes fill the queue.
@@ -72,12 +73,12 @@ func (s *Store) submit(key string, partition protocol.PartitionID, mutation *pro
 		return nil
 	}
 	o := newOperation(len(key) + getStateBytes(&mutation.State))
-	o.kind, o.key, o.partition, o.mutation, o.entry, o.isRequired = recordMutation, key, partition, *mutation, e, isRequired
+	o.Kind, o.Key, o.Partition, o.Mutation, o.entry, o.isRequired = logrecord.KindMutation, key, partition, *mutation, e, isRequired
 	// Format 1 cannot record it, and at cluster version 1 no abandoned version lands again.
-	o.mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
-	o.mutation.KeepsCommitted = mutation.KeepsCommitted && o.mutation.KeepsLaterLanding
+	o.Mutation.KeepsLaterLanding = mutation.KeepsLaterLanding && s.GetFormat() >= format.Version2
+	o.Mutation.KeepsCommitted = mutation.KeepsCommitted && o.Mutation.KeepsLaterLanding
 	// A replay must refuse the same commits, and only format 3 can record that.
-	o.mutation.ChecksFence = mutation.ChecksFence && s.GetFormat() >= format.Version3
+	o.Mutation.ChecksFence = mutation.ChecksFence && s.GetFormat() >= format.Version3
 	if isAnswered {
 		// The answer does not depend on the record, so a full queue may drop it.
 		o.isLazy = true
@@ -103,15 +104,15 @@ func (s *Store) Barrier(completion Completion) error {
 
 // enqueue encodes o, which then no longer aliases the memory of the caller, and takes ownership of it.
 func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
-	if o.hasKeyState() && o.entry == nil {
-		o.entry = s.tryPinEntry(o.key)
+	if o.HasKeyState() && o.entry == nil {
+		o.entry = s.tryPinEntry(o.Key)
 	}
-	o.isNewKey = o.kind == recordFragment && o.entry != nil && o.entry.addresses.marker.Load() == 0
-	if o.kind != 0 {
-		o.encoded = o.encode(o.encoded)
+	o.isNewKey = o.Kind == logrecord.KindFragment && o.entry != nil && o.entry.addresses.marker.Load() == 0
+	if o.Kind != 0 {
+		o.encoded = o.Encode(o.encoded)
 	}
-	if len(o.encoded) > maxRecordBytes {
-		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), maxRecordBytes)
+	if len(o.encoded) > logrecord.MaxBytes {
+		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), logrecord.MaxBytes)
 	} else if err = s.watchdog.getFailure(); err == nil {
 		err = s.queue.push(o, byteLimit)
 	}
@@ -129,7 +130,7 @@ func (s *Store) applyConfirm(e *entry, partition protocol.PartitionID, confirm *
 	s.mutex.Lock()
 	s.applyMutation(e, partition, confirm, now)
 	s.mutex.Unlock()
-	return s.watchdog.getFailure() == nil && s.queue.tryPushApplied(&record{kind: recordMutation, key: e.key, partition: partition, mutation: *confirm}, e, appliedBatch)
+	return s.watchdog.getFailure() == nil && s.queue.tryPushApplied(&logrecord.Record{Kind: logrecord.KindMutation, Key: e.key, Partition: partition, Mutation: *confirm}, e, appliedBatch)
 }
 
 func (e *entry) copyState(destination *protocol.KeyState) {
@@ -162,21 +163,21 @@ func (s *Store) submitLand(key string, partition protocol.PartitionID, mutation 
 		return s.capacity.newNoSpaceError()
 	}
 	o := newOperation(len(key) + len(upload.Data))
-	o.kind, o.key, o.partition, o.data, o.completion = recordFragment, key, partition, upload.Data, completion
+	o.Kind, o.Key, o.Partition, o.Data, o.completion = logrecord.KindFragment, key, partition, upload.Data, completion
 	landed := &mutation.Fragment
-	o.mutation.Kind = protocol.MutationLand
-	o.mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, HasCopy: landed.HasCopy && len(upload.Sources) == 0, Landed: landed.Landed}
+	o.Mutation.Kind = protocol.MutationLand
+	o.Mutation.Fragment = protocol.Fragment{Version: landed.Version, Index: landed.Index, HasCopy: landed.HasCopy && len(upload.Sources) == 0, Landed: landed.Landed}
 	switch {
 	case len(upload.Sources) != 0:
-		o.kind, o.blobID = recordComposition, s.newBlobID()
+		o.Kind, o.BlobID = logrecord.KindComposition, s.newBlobID()
 		for _, source := range upload.Sources {
 			o.sources = append(o.sources, protocol.Source{Key: strings.Clone(source.Key), Version: source.Version})
 		}
 	case upload.More || upload.Offset != 0 || strings.HasPrefix(key, object.PartNamespace):
-		o.kind, o.pieceOffset, o.hasMore = recordPiece, upload.Offset, upload.More
+		o.Kind, o.PieceOffset, o.HasMore = logrecord.KindPiece, upload.Offset, upload.More
 		return s.submitPiece(o)
 	}
-	return s.enqueue(o, s.capacity.getLandQueueLimit(o.key))
+	return s.enqueue(o, s.capacity.getLandQueueLimit(o.Key))
 }
 
 func validateChange(key string, mutation *protocol.Mutation, upload *protocol.Upload) error {

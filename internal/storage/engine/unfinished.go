@@ -21,10 +21,10 @@ func (s *Store) refuseExcessFragments(operations []*operation) {
 	defer s.mutex.Unlock()
 	var addedCounts map[*entry]int
 	for _, o := range operations {
-		if o.err != nil || o.entry == nil || o.mutation.Kind != protocol.MutationLand || len(o.entry.state.Fragments) < throttledFragmentCount {
+		if o.err != nil || o.entry == nil || o.Mutation.Kind != protocol.MutationLand || len(o.entry.state.Fragments) < throttledFragmentCount {
 			continue
 		}
-		state, landed := &o.entry.state, &o.mutation.Fragment
+		state, landed := &o.entry.state, &o.Mutation.Fragment
 		oldCount, recentCount := 0, addedCounts[o.entry]
 		for index := range state.Fragments {
 			switch f := &state.Fragments[index]; {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 func TestFailedWritesOfAKeyAreThrottledAndLeaveItWritable(t *testing.T) {
@@ -56,7 +57,7 @@ func TestStateRecordAboveTheLargestSizeClassIsRead(t *testing.T) {
 	s.mutex.Unlock()
 	e.unpin()
 	require.NoError(t, s.Close())
-	require.Greater(t, s.states.committed.liveBytes, int64(minReadBytes<<maxSizeClass))
+	require.Greater(t, s.states.Committed.LiveBytes, int64(statelog.MinReadBytes<<statelog.MaxSizeClass))
 
 	s = openStore(t, options)
 	require.NoError(t, s.GetRecovery().Damage)

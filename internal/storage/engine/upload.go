@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 const maxUploadCount = 1 << 16
@@ -19,7 +20,7 @@ type uploadKey struct {
 }
 
 type openUpload struct {
-	blobID blobID
+	blobID logrecord.BlobID
 	expiry time.Duration
 }
 
@@ -31,17 +32,17 @@ type uploadTable struct {
 
 // submitPiece assigns o to a blob. Offset 0 begins a new one, and leaves an earlier attempt to expire.
 func (s *Store) submitPiece(o *operation) error {
-	key := uploadKey{strings.Clone(o.key), o.mutation.Fragment.Version, o.mutation.Fragment.Index}
+	key := uploadKey{strings.Clone(o.Key), o.Mutation.Fragment.Version, o.Mutation.Fragment.Index}
 	s.uploads.mutex.Lock()
 	upload, isOpen := s.uploads.open[key]
 	var err error
 	switch {
-	case o.pieceOffset != 0 && !isOpen:
-		err = fmt.Errorf("%w: piece_offset=%d belongs to no open upload", ErrMissingPiece, o.pieceOffset)
+	case o.PieceOffset != 0 && !isOpen:
+		err = fmt.Errorf("%w: piece_offset=%d belongs to no open upload", ErrMissingPiece, o.PieceOffset)
 	case !isOpen && len(s.uploads.open) >= maxUploadCount:
 		err = fmt.Errorf("%w: upload_count=%d", ErrOverloaded, maxUploadCount)
 	default:
-		if o.pieceOffset == 0 {
+		if o.PieceOffset == 0 {
 			upload.blobID = s.newBlobID()
 		}
 		s.uploads.open[key] = openUpload{upload.blobID, s.getUptime() + s.options.UploadTimeout}
@@ -51,16 +52,16 @@ func (s *Store) submitPiece(o *operation) error {
 		s.releaseOperation(o)
 		return err
 	}
-	o.blobID = upload.blobID
-	return s.enqueue(o, s.capacity.getLandQueueLimit(o.key))
+	o.BlobID = upload.blobID
+	return s.enqueue(o, s.capacity.getLandQueueLimit(o.Key))
 }
 
 // finish removes the upload of the last piece r, unless a newer attempt has replaced it.
-func (t *uploadTable) finish(r *record) {
-	key := uploadKey{r.key, r.mutation.Fragment.Version, r.mutation.Fragment.Index}
+func (t *uploadTable) finish(r *logrecord.Record) {
+	key := uploadKey{r.Key, r.Mutation.Fragment.Version, r.Mutation.Fragment.Index}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.open[key].blobID == r.blobID {
+	if t.open[key].blobID == r.BlobID {
 		delete(t.open, key)
 	}
 }

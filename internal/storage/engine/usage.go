@@ -8,6 +8,8 @@ import (
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
 )
 
 // usageCounter counts the live markers of the keys in one partition that share their prefix, which
@@ -60,23 +62,23 @@ func (p *partitionState) getUsageCounter(prefix string) *usageCounter {
 }
 
 // putUsage adds counters to the batch, and removes the empty ones from their partitions.
-func (b *indexBatch) putUsage(counters []*usageCounter) {
+func putUsage(b *indexdb.Batch, counters []*usageCounter) {
 	var key, value []byte
 	for _, counter := range counters {
-		key = append(binary.BigEndian.AppendUint32(append(key[:0], tableUsage), uint32(counter.partition.id)), counter.prefix.Value()...)
+		key = append(binary.BigEndian.AppendUint32(append(key[:0], indexdb.TableUsage), uint32(counter.partition.id)), counter.prefix.Value()...)
 		if value = value[:0]; counter.objectCount == 0 {
 			delete(counter.partition.usage, counter.prefix.Value())
 			counter.partition.recentUsage = nil
 		} else {
 			value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(counter.objectCount)), uint64(counter.byteCount))
 		}
-		b.put(key, value)
+		b.Put(key, value)
 	}
 }
 
 func (op *opener) loadUsage() error {
 	const partitionBytes = 4
-	return op.store.index.visitTable(tableUsage, func(key, value []byte) error {
+	return op.store.index.VisitTable(indexdb.TableUsage, func(key, value []byte) error {
 		reader := diskformat.NewReader(value)
 		if len(key) < partitionBytes {
 			reader.Fail("key_length=%d", len(key))
@@ -84,7 +86,7 @@ func (op *opener) loadUsage() error {
 			counter := op.store.getPartition(protocol.PartitionID(binary.BigEndian.Uint32(key))).getUsageCounter(string(key[partitionBytes:]))
 			counter.objectCount, counter.byteCount = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 		}
-		return finishDecoding(&reader, "usage counter")
+		return diskio.FinishDecoding(&reader, "usage counter")
 	})
 }
 

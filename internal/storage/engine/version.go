@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/storage/engine/diskio"
 )
 
 const formatFileName = "FORMAT"
@@ -20,16 +21,16 @@ func encodeFormatFile(version format.Version) string {
 	return fmt.Sprintf("ecstore store format %d\n", version)
 }
 
-func (d directory) writeFormat(version format.Version) error {
-	if err := d.writeFile(formatFileName, encodeFormatFile(version)); err != nil {
+func writeFormat(d diskio.Directory, version format.Version) error {
+	if err := d.WriteFile(formatFileName, encodeFormatFile(version)); err != nil {
 		return fmt.Errorf("write store_format=%d: %w", version, err)
 	}
 	return nil
 }
 
 // readFormat returns the format of the store, or 0 if the directory holds none yet.
-func (d directory) readFormat() (format.Version, error) {
-	content, exists, err := d.readFile(formatFileName)
+func readFormat(d diskio.Directory) (format.Version, error) {
+	content, exists, err := d.ReadFile(formatFileName)
 	if err != nil {
 		return 0, err
 	}
@@ -44,7 +45,7 @@ func (d directory) readFormat() (format.Version, error) {
 	if exists {
 		return 0, fmt.Errorf("%w: %s has %q, expected at most %q", ErrUnknownFormat, formatFileName, content, encodeFormatFile(format.Latest))
 	}
-	names, err := d.fs.List(d.getPath(segmentDirectoryName))
+	names, err := d.FS.List(d.GetPath(segmentDirectoryName))
 	if len(names) != 0 {
 		return 0, fmt.Errorf("%w: there are segments but no %s file", ErrUnknownFormat, formatFileName)
 	}
@@ -63,7 +64,7 @@ func (s *Store) RaiseFormat(version format.Version) error {
 	if version <= s.GetFormat() {
 		return nil
 	}
-	if err := s.root.writeFormat(version); err != nil {
+	if err := writeFormat(s.root, version); err != nil {
 		return err
 	}
 	// The next checkpoint writes the first checkpointCopy.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"ecstore/internal/storage/engine/diskio"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	busyAllowanceFactor = 4
 	idleAllowanceBytes  = 1 << 20
 	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
-	minVictimGarbageBytes = 3 * blockBytes
+	minVictimGarbageBytes = 3 * diskio.BlockBytes
 	victimSampleCount     = 1024
 	// damagedSegmentDelay postpones a segment with unreadable live records, which only repair removes.
 	damagedSegmentDelay = 10 * time.Minute

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/storage/engine/indexdb"
 )
 
 func TestIdleStoreCompactsToATenthOfGarbage(t *testing.T) {
@@ -75,22 +77,22 @@ func TestBusyIndexPostponesCompactionsUpToALimit(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
 	// The checkpointer must be idle, because only one goroutine may write the index.
 	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() == 1 })
-	getSublevelCount := func() int32 { return s.index.current.db.Metrics().Levels[0].Sublevels }
+	getSublevelCount := func() int32 { return s.index.Current.DB.Metrics().Levels[0].Sublevels }
 	writeBatches := func(count int) {
 		for range count {
-			var batch indexBatch
-			batch.put(appendStateKey(nil, tableNamed, "name"), []byte("value"))
-			s.index.setBusy(true)
-			require.NoError(t, s.index.write(&batch))
+			var batch indexdb.Batch
+			batch.Put(indexdb.AppendKey(nil, indexdb.TableNamed, "name"), []byte("value"))
+			s.index.SetBusy(true)
+			require.NoError(t, s.index.Write(&batch))
 		}
 	}
-	writeBatches(minBusySublevelCount - 2)
-	require.GreaterOrEqual(t, getSublevelCount(), int32(minBusySublevelCount-2))
-	s.index.setBusy(false)
+	writeBatches(indexdb.MinBusySublevelCount - 2)
+	require.GreaterOrEqual(t, getSublevelCount(), int32(indexdb.MinBusySublevelCount-2))
+	s.index.SetBusy(false)
 	waitUntil(t, "compaction when idle", func() bool { return getSublevelCount() <= 1 })
 	// Without a compaction these writes would wait forever.
-	writeBatches(2 * maxSublevelCount)
-	require.LessOrEqual(t, getSublevelCount(), int32(maxSublevelCount))
+	writeBatches(2 * indexdb.MaxSublevelCount)
+	require.LessOrEqual(t, getSublevelCount(), int32(indexdb.MaxSublevelCount))
 }
 
 func TestCopiesWaitForACongestedDiskUnlessItNeedsSpace(t *testing.T) {

@@ -8,7 +8,11 @@ import (
 	"sync"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/statelog"
 )
+
+// ViewBuffer is the memory for a key state that View and TryView read from the disk. The zero value is ready for use.
+type ViewBuffer = statelog.ViewBuffer
 
 // TryView calls visit with the state of key and returns true, unless that would wait for the disk. It
 // allocates only to grow buffer. An absent key has the zero state. visit runs under a lock: it
@@ -28,7 +32,7 @@ func (s *Store) TryView(key string, buffer *ViewBuffer, visit func(*protocol.Key
 	}
 	_, isRead := s.tryReadState(shard, hash, key, buffer)
 	if isRead {
-		visit(&buffer.state)
+		visit(&buffer.State)
 	}
 	return isRead
 }
@@ -49,7 +53,7 @@ func (s *Store) GetState(key string) (state protocol.KeyState, err error) {
 
 // findShard also returns the hash of key.
 func (s *Store) findShard(key string) (*cacheShard, uint64) {
-	hash := s.states.hashKey(key)
+	hash := s.states.HashKey(key)
 	return &s.cache.shards[hash%shardCount], hash
 }
 
@@ -72,8 +76,8 @@ func (s *Store) tryPinEntry(key string) *entry {
 		if !isRead {
 			return nil
 		}
-		e = s.cache.addEntry(shard, hash, key, &view.state, stored)
-		view.marker, view.text = nil, nil // The entry owns them.
+		e = s.cache.addEntry(shard, hash, key, &view.State, stored)
+		view.Marker, view.Text = nil, nil // The entry owns them.
 	}
 	e.pinCount.Add(1)
 	return e
@@ -88,9 +92,9 @@ func (s *Store) pinEntry(key string) (pinned *entry, err error) {
 }
 
 // readItem returns the current state of key without caching it, so that scans evict nothing.
-func (s *Store) readItem(key string) (item Item, summary keySummary, err error) {
+func (s *Store) readItem(key string) (item Item, summary statelog.Summary, err error) {
 	err = s.loadEntry(key, false, func(e *entry) {
-		item, summary = Item{Key: strings.Clone(key), Partition: e.summary.partition, Sequence: e.summary.sequence}, e.summary
+		item, summary = Item{Key: strings.Clone(key), Partition: e.summary.Partition, Sequence: e.summary.Sequence}, e.summary
 		copyKeyState(&item.State, &e.state)
 	})
 	return item, summary, err
@@ -105,22 +109,22 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 	shard.mutex.Lock()
 	e := shard.table.find(hash, key)
 	for e == nil {
-		var before, after [2]tableEntry
-		candidates := s.states.appendCandidates(before[:0], hash, key)
+		var before, after [2]statelog.TableEntry
+		candidates := s.states.AppendCandidates(before[:0], hash, key)
 		shard.mutex.Unlock()
 		var view ViewBuffer
 		stored, err := s.readState(key, candidates, &view, true)
 		s.counters.cacheMissCount.Add(int64(len(candidates)))
 		shard.mutex.Lock()
 		switch e = shard.table.find(hash, key); {
-		case e != nil || !slices.Equal(candidates, s.states.appendCandidates(after[:0], hash, key)):
+		case e != nil || !slices.Equal(candidates, s.states.AppendCandidates(after[:0], hash, key)):
 		case err != nil:
 			shard.mutex.Unlock()
 			return fmt.Errorf("read the state of key=%q: %w", key, s.handleStateError(err))
 		case shouldCache:
-			e = s.cache.addEntry(shard, hash, key, &view.state, stored)
+			e = s.cache.addEntry(shard, hash, key, &view.State, stored)
 		default:
-			e = &entry{state: view.state, summary: stored.summary}
+			e = &entry{state: view.State, summary: stored.Summary}
 		}
 	}
 	defer shard.mutex.Unlock()
@@ -128,20 +132,14 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 	return nil
 }
 
-// storedState describes the record of a key in the state log. It is zero for an absent key.
-type storedState struct {
-	summary   keySummary
-	liveBytes int32
-}
-
 // tryReadState requires shard.mutex, and that key is not cached: its table entry is then current.
-func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *ViewBuffer) (_ storedState, isRead bool) {
+func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *ViewBuffer) (_ statelog.StoredState, isRead bool) {
 	const maxRetainedBytes = 16 << 10
-	var storage [2]tableEntry
-	candidates := s.states.appendCandidates(storage[:0], hash, key)
+	var storage [2]statelog.TableEntry
+	candidates := s.states.AppendCandidates(storage[:0], hash, key)
 	stored, err := s.readState(key, candidates, view, false)
-	if cap(view.record) > maxRetainedBytes {
-		view.record = nil
+	if cap(view.Record) > maxRetainedBytes {
+		view.Record = nil
 	}
 	if err == nil {
 		shard.missCount += int64(len(candidates))
@@ -150,52 +148,52 @@ func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *V
 }
 
 // readState overwrites view.state with the record of key among candidates, or with the zero state.
-func (s *Store) readState(key string, candidates []tableEntry, view *ViewBuffer, mayBlock bool) (storedState, error) {
-	if s.states.isClosed.Load() {
-		return storedState{}, ErrClosed
+func (s *Store) readState(key string, candidates []statelog.TableEntry, view *ViewBuffer, mayBlock bool) (statelog.StoredState, error) {
+	if s.states.IsClosed.Load() {
+		return statelog.StoredState{}, ErrClosed
 	}
 	for index := range candidates {
-		var r stateRecord
-		if err := s.states.log.readRecord(&r, &candidates[index], &view.record, mayBlock); err != nil {
-			return storedState{}, err
+		var r statelog.Record
+		if err := s.states.Log.ReadRecord(&r, &candidates[index], &view.Record, mayBlock); err != nil {
+			return statelog.StoredState{}, err
 		}
-		if r.key == key {
+		if r.Key == key {
 			return s.decodeState(&r, &candidates[index], view)
 		}
 	}
-	view.state = protocol.KeyState{Fragments: view.state.Fragments[:0]}
-	return storedState{}, nil
+	view.State = protocol.KeyState{Fragments: view.State.Fragments[:0]}
+	return statelog.StoredState{}, nil
 }
 
 // decodeState decodes r, the record of stored, into view.
-func (s *Store) decodeState(r *stateRecord, stored *tableEntry, view *ViewBuffer) (storedState, error) {
-	summary, err := view.decode(r.value, s.states.log.boots)
-	if address := stored.fragment; err == nil && address != getFragmentAddress(&view.state) {
-		location := &view.state.Fragments[0].Location
-		location.Segment, location.Offset = s.segments.findID(address.counter), address.offset
+func (s *Store) decodeState(r *statelog.Record, stored *statelog.TableEntry, view *ViewBuffer) (statelog.StoredState, error) {
+	summary, err := view.Decode(r.Value, s.states.Log.Boots)
+	if address := stored.Fragment; err == nil && address != statelog.GetFragmentAddress(&view.State) {
+		location := &view.State.Fragments[0].Location
+		location.Segment, location.Offset = s.segments.findID(address.Counter), address.Offset
 	}
-	return storedState{summary, r.getLiveBytes()}, err
+	return statelog.StoredState{Summary: summary, LiveBytes: r.GetLiveBytes()}, err
 }
 
 // decodeItem is readItem for the key of r, the record of stored. It saves the read if that is still current.
-func (s *Store) decodeItem(r *stateRecord, stored *tableEntry) (Item, keySummary, error) {
-	var storage [2]tableEntry
-	shard, hash := s.findShard(r.key)
+func (s *Store) decodeItem(r *statelog.Record, stored *statelog.TableEntry) (Item, statelog.Summary, error) {
+	var storage [2]statelog.TableEntry
+	shard, hash := s.findShard(r.Key)
 	shard.mutex.Lock()
-	isCurrent := shard.table.find(hash, r.key) == nil && slices.Contains(s.states.appendCandidates(storage[:0], hash, r.key), *stored)
+	isCurrent := shard.table.find(hash, r.Key) == nil && slices.Contains(s.states.AppendCandidates(storage[:0], hash, r.Key), *stored)
 	shard.mutex.Unlock()
 	if isCurrent {
 		var view ViewBuffer
 		if state, err := s.decodeState(r, stored, &view); err == nil {
-			return Item{Key: strings.Clone(r.key), Partition: state.summary.partition, Sequence: state.summary.sequence, State: view.state}, state.summary, nil
+			return Item{Key: strings.Clone(r.Key), Partition: state.Summary.Partition, Sequence: state.Summary.Sequence, State: view.State}, state.Summary, nil
 		}
 	}
-	return s.readItem(r.key)
+	return s.readItem(r.Key)
 }
 
 // handleStateError reports a corrupt or undecodable state record, and returns the error for the caller.
 func (s *Store) handleStateError(err error) error {
-	if s.states.isClosed.Load() {
+	if s.states.IsClosed.Load() {
 		return ErrClosed
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnknownFormat) {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
 )
 
 // intervalsPerListing is the number of checkpoint intervals between two listings of the segments.
@@ -78,7 +80,7 @@ func (w *watchdog) handleIndexDamage(cause error) {
 	}
 	w.damageOnce.Do(func() {
 		s.options.Logger.Error("the index is corrupt, and is rebuilt at the next start",
-			"directory", s.options.Directory, "error", errors.Join(cause, s.root.requestRebuild(cause)))
+			"directory", s.options.Directory, "error", errors.Join(cause, requestRebuild(s.root, cause)))
 		w.reportFailure(fmt.Errorf("%w: %w", ErrIndexDamaged, cause))
 	})
 }
@@ -119,7 +121,7 @@ func (w *watchdog) findMissingSegments() (isFound bool) {
 		return false
 	}
 	for _, name := range names {
-		if id, isSegment := parseNumberedName(name, segmentSuffix); isSegment {
+		if id, isSegment := diskio.ParseNumberedName(name, segmentSuffix); isSegment {
 			delete(unlisted, id)
 		}
 	}
@@ -153,18 +155,18 @@ func (w *watchdog) markIfMissing(item *Item, fragment *protocol.Fragment) error 
 
 func (w *watchdog) hasMissingRecord(location protocol.Location) (bool, error) {
 	s := w.store
-	if !isBlobLocation(location) {
+	if !logrecord.IsBlobLocation(location) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return s.space.isMissing(location), nil
 	}
-	b, err := s.copyBlob(blobID(location.Segment))
+	b, err := s.copyBlob(logrecord.BlobID(location.Segment))
 	if b.composition.Length != 0 {
 		// Reads do not need this record, but a rebuild of the index does.
-		b.extents = append(b.extents, extent{location: b.composition})
+		b.extents = append(b.extents, logrecord.Extent{Location: b.composition})
 	}
 	for _, e := range b.extents {
-		if isMissing, err := w.hasMissingRecord(e.location); isMissing || err != nil {
+		if isMissing, err := w.hasMissingRecord(e.Location); isMissing || err != nil {
 			return isMissing, err
 		}
 	}

@@ -1,0 +1,189 @@
+package statelog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/codec"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskformat"
+	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/logrecord"
+)
+
+// The flags of an encoded key state. The values are part of the format.
+const (
+	stateHasMarker = 1 << iota
+	stateIsDeleted
+	stateIsComplete
+	stateHasJoinEpoch
+	stateHasAncestors
+	stateHasConsensus
+)
+
+// damagedUptimeFlag is set in the landing uptime of a damaged fragment. A release without the flag
+// ignores it, because it uses no uptime of an earlier boot.
+const damagedUptimeFlag = 1 << 62
+
+// These flags are set in the index of a fragment with HasCopy, and of one that is followed by its rank.
+const (
+	copyIndexFlag = 1 << 7
+	rankIndexFlag = 1 << 6
+)
+
+// AppendKeyState appends the value of a state record. The strings come
+// last, so that a decoder copies them in one piece.
+func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, summary *Summary) []byte {
+	id, marker, attributes := &state.State.ID, state.State.Marker, ""
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(summary.Partition)), uint64(summary.Sequence))
+	flags := diskio.PackFlag(marker != nil, stateHasMarker) | diskio.PackFlag(marker != nil && marker.Deleted, stateIsDeleted) | diskio.PackFlag(state.Complete, stateIsComplete) |
+		diskio.PackFlag(state.JoinEpoch != 0, stateHasJoinEpoch) | diskio.PackFlag(marker != nil && len(marker.Ancestors) > 0, stateHasAncestors) | diskio.PackFlag(state.Consensus != nil, stateHasConsensus)
+	buffer = diskformat.AppendConfirmed(diskformat.AppendStateID(append(buffer, flags, byte(state.Abstention)), id), &state.Confirmed, id)
+	if state.JoinEpoch != 0 {
+		buffer = codec.AppendUvarint(buffer, uint64(state.JoinEpoch))
+	}
+	if flags&stateHasAncestors != 0 {
+		buffer = diskformat.AppendAncestors(buffer, marker.Ancestors)
+	}
+	if state.Consensus != nil {
+		buffer = diskformat.AppendConsensus(buffer, state.Consensus)
+	}
+	if state.State.IsLive() {
+		buffer, attributes = appendLiveMarker(buffer, boots, marker), marker.Attributes
+	}
+	buffer = codec.AppendUvarint(buffer, uint64(len(state.Fragments)))
+	for index := range state.Fragments {
+		fragment := &state.Fragments[index]
+		isOtherVersion := id.Version != fragment.GetVersion()
+		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
+			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
+		}
+		uptime := uint64(fragment.Landed.Uptime)
+		if fragment.IsDamaged {
+			uptime |= damagedUptimeFlag
+		}
+		hasRank := isOtherVersion && fragment.Rank != 0
+		if buffer = append(buffer, byte(fragment.Index)|diskio.PackFlag(fragment.HasCopy, copyIndexFlag)|diskio.PackFlag(hasRank, rankIndexFlag)); hasRank {
+			buffer = codec.AppendUint64(buffer, fragment.Rank)
+		}
+		buffer = codec.AppendUvarint(buffer, uptime)
+		buffer = logrecord.AppendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
+	}
+	headers, tags := state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags]
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, uint64(len(headers))), uint64(len(tags)))
+	return append(append(append(buffer, headers...), tags...), attributes...)
+}
+
+func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) []byte {
+	buffer = diskformat.AppendLayout(buffer, marker)
+	var present protocol.SlotSet
+	for index := range protocol.Slot(protocol.SlotCount) {
+		if marker.Holders[index] != (protocol.Holder{}) {
+			present.Add(index)
+		}
+	}
+	buffer = diskformat.AppendSlotSet(buffer, present)
+	for index := range present.All() {
+		holder := marker.Holders[index]
+		if buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index); holder.Slot != index {
+			buffer = append(buffer, byte(holder.Slot))
+		}
+	}
+	return buffer
+}
+
+// ViewBuffer is the memory for a key state that is read from the state log. The marker and the
+// strings of such a state are valid until the buffer is used again. The zero value is ready for use.
+type ViewBuffer struct {
+	State  protocol.KeyState
+	Marker *protocol.Marker
+	Text   []byte
+	// Record is scratch space for the read.
+	Record []byte
+}
+
+// DecodeKeyState returns a state that owns its memory.
+func DecodeKeyState(value []byte, boots *BootTable) (protocol.KeyState, Summary, error) {
+	var b ViewBuffer
+	summary, err := b.Decode(value, boots)
+	return b.State, summary, err
+}
+
+// Decode overwrites b.state, which shares no memory with value.
+func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
+	reader, boots, state := diskformat.NewReader(value), table.GetBoots(), &b.State
+	id := &state.State.ID
+	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
+	flags := reader.ReadUint8()
+	state.Complete, state.Abstention, *id = flags&stateIsComplete != 0, reader.ReadReplicaState(), reader.ReadStateID()
+	state.Confirmed, state.State.Marker = reader.ReadConfirmed(id), nil
+	if state.JoinEpoch = 0; flags&stateHasJoinEpoch != 0 {
+		state.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
+	}
+	if flags&stateHasMarker != 0 {
+		if b.Marker == nil {
+			b.Marker = new(protocol.Marker)
+		}
+		*b.Marker, state.State.Marker = protocol.Marker{Deleted: flags&stateIsDeleted != 0}, b.Marker
+		if flags&stateHasAncestors != 0 {
+			b.Marker.Ancestors = reader.ReadAncestors()
+		}
+	}
+	if state.Consensus = nil; flags&stateHasConsensus != 0 {
+		state.Consensus = reader.ReadConsensus()
+	}
+	if state.State.IsLive() {
+		readLiveMarker(&reader, boots, b.Marker)
+	}
+	count := reader.ReadCount("fragment_count", math.MaxInt32)
+	state.Fragments = slices.Grow(state.Fragments[:0], count)[:count]
+	for index := range state.Fragments {
+		readFragment(&reader, boots, id.Version, &state.Fragments[index])
+	}
+	headersEnd := reader.ReadCount("headers_length", diskformat.MaxValueLength)
+	tagsEnd := headersEnd + reader.ReadCount("tags_length", diskformat.MaxValueLength)
+	textLength := tagsEnd
+	if state.State.IsLive() {
+		textLength = max(tagsEnd, reader.Len())
+	}
+	b.Text = append(b.Text[:0], reader.ReadRaw(textLength)...)
+	if err := diskio.FinishDecoding(&reader, "key state"); err != nil {
+		return Summary{}, err
+	}
+	text := buffer.AliasString(b.Text)
+	state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags] = text[:headersEnd], text[headersEnd:tagsEnd]
+	if state.State.IsLive() {
+		b.Marker.Attributes = text[tagsEnd:]
+	}
+	return SummarizeState(state, partition, sequence), nil
+}
+
+func readLiveMarker(reader *diskformat.Reader, boots []protocol.BootID, marker *protocol.Marker) {
+	reader.ReadLayout(marker)
+	for index := range reader.ReadSlotSet().All() {
+		boot, isHandedOff := readBoot(reader, boots)
+		if marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot}); isHandedOff {
+			marker.Holders[index].Slot = reader.ReadSlot()
+		}
+	}
+}
+
+func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version protocol.Version, fragment *protocol.Fragment) {
+	boot, isOtherVersion := readBoot(reader, boots)
+	if isOtherVersion {
+		version = protocol.Version{ID: reader.ReadVersionID(), Timestamp: reader.ReadDataTimestamp()}
+	}
+	index := reader.ReadUint8()
+	if fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag)), index&copyIndexFlag != 0; fragment.Index >= protocol.SlotCount {
+		reader.Fail("fragment_index=%d is not a slot", fragment.Index)
+	}
+	if index&rankIndexFlag != 0 {
+		version.Rank = reader.ReadUint64()
+	}
+	fragment.Version, fragment.Timestamp, fragment.Rank = version.ID, version.Timestamp, version.Rank
+	uptime := reader.ReadUvarint()
+	fragment.Landed, fragment.IsDamaged = protocol.Instant{Boot: boot, Uptime: time.Duration(uptime &^ damagedUptimeFlag)}, uptime&damagedUptimeFlag != 0
+	fragment.Size, fragment.Location = reader.ReadSize(), logrecord.ReadLocation(reader)
+}
