@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
@@ -83,6 +85,10 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	kinds := make(map[errorfs.Op]int)
 	var clock uint64
 	var compactedBytes int64
+	// The images are independent of each other and of the running store, so they are checked concurrently.
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	defer checks.Wait()
 	for stepIndex := range 200 {
 		before, next := current.normalize(), current.generateStep(random, &clock)
 		current.apply(next)
@@ -99,10 +105,18 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 			fileSystem = crashed
 			s = openStore(t, newOptions())
 		}
-		for _, image := range recorder.acknowledge() {
+		images, after := recorder.acknowledge(), current.normalize()
+		for _, image := range images {
 			kinds[errorfs.Op{Kind: image.operation.Kind, Path: strings.TrimLeft(path.Base(image.operation.Path), "0123456789abcdef")}]++
-			requireRecovery(t, image, before, current.normalize())
 		}
+		checks.Go(func() error {
+			t.Run(fmt.Sprint("step=", stepIndex), func(t *testing.T) {
+				for _, image := range images {
+					requireRecovery(t, image, before, after)
+				}
+			})
+			return nil
+		})
 	}
 	require.NotZero(t, compactedBytes+s.GetStats().CompactedBytes, "no crash point was in a compaction")
 	require.NotZero(t, kinds[errorfs.Op{Kind: errorfs.OpRename, Path: segmentSuffix}], "no crash point was in the recycling of a segment")
