@@ -8,9 +8,9 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
 )
 
 const allUsersURI = "http://acs.amazonaws.com/groups/global/AllUsers"
@@ -86,7 +86,7 @@ func (s *Server) getObjectACL(r *request) error {
 }
 
 func (r *request) hasPublicReadHeader() bool {
-	return slices.Contains(r.Headers, httpserver.Header{Name: "x-amz-acl", Value: "public-read"})
+	return slices.Contains(r.Headers, httpheader.Field{Name: "x-amz-acl", Value: "public-read"})
 }
 
 // checkObjectACL accepts public-read only where it changes nothing, because objects store no ACL.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 // authenticate sets r.accessKey if the request has a valid signature, and leaves it nil if the
@@ -55,7 +55,7 @@ func (r *request) copyQueryHeaders() error {
 		}
 		name := strings.ToLower(parameter.Name)
 		if value, isSent := sentHeaders.Lookup(name); !isSent {
-			r.Headers = append(r.Headers, httpserver.Header{Name: name, Value: parameter.Value})
+			r.Headers = append(r.Headers, httpheader.Field{Name: name, Value: parameter.Value})
 		} else if value != strings.TrimSpace(parameter.Value) && name != "x-amz-date" {
 			return s3err.InvalidArgument.Errorf("header %.64q differs from the query parameter of that name", name)
 		}

@@ -4,7 +4,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 var errAccessDenied = s3err.AccessDenied.Errorf("Access Denied")

@@ -4,9 +4,9 @@ import (
 	"io"
 	"strconv"
 
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // maxBodyTagsLength exceeds the 34,579 bytes of the largest tag set in which every byte is percent-encoded.

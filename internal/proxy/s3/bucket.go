@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // bucketIDLength base32 digits distinguish the buckets of one name. Every store key contains them.

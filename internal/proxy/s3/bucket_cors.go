@@ -8,7 +8,7 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/cors"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 func (s *Server) putBucketCORS(r *request) error {

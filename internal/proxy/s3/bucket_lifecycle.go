@@ -5,10 +5,10 @@ import (
 	"net/http"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/lifecycle"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 // No rule has a transition, so AWS's default is the only value of this header.

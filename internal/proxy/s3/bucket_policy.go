@@ -7,10 +7,10 @@ import (
 	"weak"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/lifecycle"
 	"ecstore/internal/proxy/s3/cors"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/lifecycle"
+	"ecstore/internal/s3api/s3err"
 )
 
 // bucketRules is the parsed form of a bucket's documents.

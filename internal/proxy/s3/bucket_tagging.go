@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // encodeBucketTags returns the value of catalog.Bucket.Tags.

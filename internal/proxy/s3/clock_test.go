@@ -10,8 +10,8 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/multipart"
+	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/storage/storagetest"
 )
 

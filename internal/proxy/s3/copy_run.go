@@ -5,7 +5,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/proxy/s3/copyrun"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/multipart"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 // deleteBucket marks the bucket, waits until the proxies know that, lists the bucket, and deletes it

@@ -11,7 +11,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 var errSlowDown = &s3err.Error{Code: s3err.SlowDown, Message: "the proxy is overloaded; retry with backoff"}

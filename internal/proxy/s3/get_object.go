@@ -10,11 +10,11 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // getObject serves GetObject and HeadObject.

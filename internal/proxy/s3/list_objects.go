@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 const maxPageSize = 1000

@@ -1,9 +1,9 @@
 package s3
 
 import (
-	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/multipart"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/s3err"
 )
 
 // uploadElements describes an upload.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/s3api/checksum"
 )
 
 func TestRepeatedCompletionIsCheckedAgainstThePublishedObject(t *testing.T) {

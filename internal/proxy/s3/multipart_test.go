@@ -18,8 +18,8 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
-	"ecstore/internal/proxy/s3/checksum"
 	"ecstore/internal/proxy/s3/multipart"
+	"ecstore/internal/s3api/checksum"
 )
 
 type upload struct {

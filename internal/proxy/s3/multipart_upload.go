@@ -8,10 +8,10 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/multipart"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // maxListDocumentSize bounds the body of CompleteMultipartUpload and DeleteObjects.

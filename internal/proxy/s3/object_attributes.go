@@ -5,10 +5,10 @@ import (
 	"strings"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // attributeSelection holds the request headers of GetObjectAttributes.

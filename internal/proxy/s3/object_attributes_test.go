@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
 )
 
 func (f *fixture) getAttributes(key string, input awss3.GetObjectAttributesInput) *awss3.GetObjectAttributesOutput {

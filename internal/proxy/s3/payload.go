@@ -13,11 +13,11 @@ import (
 	"strings"
 
 	"ecstore/internal/proxy/s3/awschunked"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // payload is a request body without its transfer encodings. Nothing read from it may take effect
@@ -71,7 +71,7 @@ func (r *request) openPayload() (*payload, error) {
 
 // declaresChunkedEncoding reports whether any header says that the body has aws-chunked framing.
 func (r *request) declaresChunkedEncoding() bool {
-	return slices.ContainsFunc(r.Headers, func(header httpserver.Header) bool {
+	return slices.ContainsFunc(r.Headers, func(header httpheader.Field) bool {
 		return header.Name == "content-encoding" && strings.Contains(strings.ToLower(header.Value), "aws-chunked") ||
 			header.Name == "x-amz-decoded-content-length" && header.Value != strconv.FormatInt(r.ContentLength, 10)
 	})

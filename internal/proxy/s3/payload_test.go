@@ -22,7 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/proxy/s3"
-	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/s3api/checksum"
 )
 
 func TestCorruptUploadChangesNothing(t *testing.T) {

@@ -14,10 +14,11 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
-	"ecstore/internal/proxy/s3/uri"
 	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 const (
@@ -102,7 +103,7 @@ func normalizeDomains(domains []string) (normalized []string) {
 }
 
 // getHostBucket returns the bucket of a virtual-hosted request, or "". The longest domain wins.
-func getHostBucket(headers httpserver.Headers, domains []string) string {
+func getHostBucket(headers httpheader.List, domains []string) string {
 	if len(domains) == 0 {
 		return ""
 	}

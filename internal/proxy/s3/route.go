@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 // level is the kind of resource that a request addresses.

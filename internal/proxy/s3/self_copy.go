@@ -5,9 +5,9 @@ import (
 	"io"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 const storageClassHeader = "x-amz-storage-class"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/s3api/checksum"
 )
 
 func TestSelfCopyReplacesTheChecksum(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/metadata"
 )
 
 // maxDocumentSize bounds a configuration document. It holds the largest tag set even if every

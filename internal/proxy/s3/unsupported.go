@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (
@@ -56,7 +56,7 @@ func checkVersionID(versionID string) error {
 	return nil
 }
 
-func (r *request) checkHeader(header httpserver.Header) error {
+func (r *request) checkHeader(header httpheader.Field) error {
 	// Clients send an option that is not configured as an empty header.
 	if header.Value == "" && strings.HasPrefix(header.Name, "x-amz-") {
 		return nil

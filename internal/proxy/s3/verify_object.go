@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 // maxVerifiedLength bounds the work of one verification, which continues after its client has disconnected.

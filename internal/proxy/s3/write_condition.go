@@ -4,9 +4,9 @@ import (
 	"strings"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/metadata"
 	"ecstore/internal/proxy/s3/policy"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // conditionHeaders is the set of precondition headers that a write operation honors.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/xmlinput"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/xmlinput"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/lifecycle"
+	"ecstore/internal/s3api/lifecycle"
 )
 
 // ruleLifetime is how long after reading the rules a server may start a deletion by them.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/lifecycle"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/lifecycle"
+	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )

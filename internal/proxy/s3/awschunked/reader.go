@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

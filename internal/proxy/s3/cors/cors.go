@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/xmlinput"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/xmlinput"
 )
 
 const maxRuleCount = 100

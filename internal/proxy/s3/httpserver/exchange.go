@@ -13,29 +13,8 @@ import (
 	"strings"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/s3api/httpheader"
 )
-
-// Header is one request header. Name is in lower case.
-type Header struct{ Name, Value string }
-
-// Headers is the list of request headers, including Host and Content-Length.
-type Headers []Header
-
-// Lookup returns the first value of the header with the lower-case name.
-func (h Headers) Lookup(name string) (value string, found bool) {
-	for index := range h {
-		if h[index].Name == name {
-			return h[index].Value, true
-		}
-	}
-	return "", false
-}
-
-// Get returns the first value of the header with the lower-case name, or "".
-func (h Headers) Get(name string) string {
-	value, _ := h.Lookup(name)
-	return value
-}
 
 // Exchange is one request and its response. Its strings may outlive the handler, until ReleaseStrings; the Exchange, its
 // Headers slice and its Body must not.
@@ -44,7 +23,7 @@ type Exchange struct {
 	Method string
 	// RawPath and RawQuery are neither decoded nor normalized.
 	RawPath, RawQuery string
-	Headers           Headers
+	Headers           httpheader.List
 	// ContentLength is -1 for a chunked body.
 	ContentLength int64
 	// Body sends "100 Continue" on its first read, if the client waits for that.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/s3api/httpheader"
 )
 
 const (
@@ -140,7 +141,7 @@ func cutLine(lines string) (line, rest string) {
 	return lines[:end-1], lines[end+1:]
 }
 
-func appendHeaders(headers Headers, lines string) (Headers, error) {
+func appendHeaders(headers httpheader.List, lines string) (httpheader.List, error) {
 	for line := ""; lines != ""; {
 		line, lines = cutLine(lines)
 		name, value, _ := strings.Cut(line, ":")
@@ -149,7 +150,7 @@ func appendHeaders(headers Headers, lines string) (Headers, error) {
 		} else if len(headers) == maxHeaderCount {
 			return headers, errTooManyHeaders
 		}
-		headers = append(headers, Header{name, textproto.TrimString(value)})
+		headers = append(headers, httpheader.Field{Name: name, Value: textproto.TrimString(value)})
 	}
 	return headers, nil
 }

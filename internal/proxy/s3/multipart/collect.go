@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

@@ -2,9 +2,9 @@ package multipart
 
 import (
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // This file compares an object with the size and the checksums that a Completion expects.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/lifecycle"
+	"ecstore/internal/s3api/lifecycle"
 )
 
 // DefaultExpiry is the recommended value of Expiry.Default.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/metadata"
 )
 
 // Part is one uploaded part.

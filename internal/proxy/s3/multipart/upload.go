@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 // MaxPartNumber is the highest part number; the lowest is 1.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 const (
@@ -31,7 +31,7 @@ type Request struct {
 	// Path is the decoding of RawPath.
 	Path, RawPath string
 	Query         uri.Query
-	Headers       httpserver.Headers
+	Headers       httpheader.List
 }
 
 // Signature is the unverified claim of a request. AccessKeyID is empty for an anonymous request.
@@ -65,7 +65,7 @@ func (v *Verifier) Parse(request *Request, now time.Time) (Signature, error) {
 	return Signature{}, nil
 }
 
-func (v *Verifier) parseHeader(headers httpserver.Headers, authorization string, now time.Time) (Signature, error) {
+func (v *Verifier) parseHeader(headers httpheader.List, authorization string, now time.Time) (Signature, error) {
 	var signature Signature
 	fields, found := strings.CutPrefix(authorization, algorithm+" ")
 	if !found {

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"sync"
 
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 const (
@@ -88,7 +88,7 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 		return nil
 	}
 	// The Go SDK signs a tab in a header's value as it is, and omits Unicode spaces at the ends of the value.
-	if slices.ContainsFunc(request.Headers, func(header httpserver.Header) bool {
+	if slices.ContainsFunc(request.Headers, func(header httpheader.Field) bool {
 		return strings.Contains(header.Value, "\t") || strings.TrimSpace(header.Value) != header.Value
 	}) {
 		w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
@@ -108,7 +108,7 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 
 // checkSignedHeaders keeps the holder of a signature from adding headers that change its effect.
 // The payload hash is signed separately, and CloudFront adds x-amz-cf-id on the way.
-func checkSignedHeaders(headers httpserver.Headers, signedHeaders string) error {
+func checkSignedHeaders(headers httpheader.List, signedHeaders string) error {
 	if !containsName(signedHeaders, "host") {
 		return s3err.AccessDenied.Errorf("the host header must be signed")
 	}

@@ -14,10 +14,10 @@ import (
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
 	"ecstore/internal/proxy/s3/sigv4"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 // The secret and the time of the examples in the S3 API reference.
@@ -39,10 +39,10 @@ func verifyRequest(request *sigv4.Request, secret string) error {
 func convertRequest(t *testing.T, target *url.URL, header http.Header) *sigv4.Request {
 	query, err := uri.AppendQuery(nil, target.RawQuery)
 	require.NoError(t, err)
-	request := &sigv4.Request{Method: "GET", Path: target.Path, RawPath: target.EscapedPath(), Query: query, Headers: httpserver.Headers{{Name: "host", Value: target.Host}}}
+	request := &sigv4.Request{Method: "GET", Path: target.Path, RawPath: target.EscapedPath(), Query: query, Headers: httpheader.List{{Name: "host", Value: target.Host}}}
 	for name := range header {
 		if name != "Host" {
-			request.Headers = append(request.Headers, httpserver.Header{Name: strings.ToLower(name), Value: header.Get(name)})
+			request.Headers = append(request.Headers, httpheader.Field{Name: strings.ToLower(name), Value: header.Get(name)})
 		}
 	}
 	return request
@@ -89,10 +89,10 @@ func FuzzMalformedSignatures(f *testing.F) {
 		"&X-Amz-Date=20130524T000000Z&X-Amz-Expires=1&X-Amz-SignedHeaders=host&X-Amz-Signature=00")
 	f.Fuzz(func(t *testing.T, authorization, date, rawQuery string) {
 		query, _ := uri.AppendQuery(nil, rawQuery)
-		request := &sigv4.Request{Method: "GET", Path: "/", RawPath: "/", Query: query, Headers: httpserver.Headers{{Name: "host", Value: "s3.test"}}}
+		request := &sigv4.Request{Method: "GET", Path: "/", RawPath: "/", Query: query, Headers: httpheader.List{{Name: "host", Value: "s3.test"}}}
 		if authorization != "" {
-			request.Headers = append(request.Headers, httpserver.Header{Name: "authorization", Value: authorization},
-				httpserver.Header{Name: "x-amz-date", Value: date}, httpserver.Header{Name: "x-amz-content-sha256", Value: sigv4.UnsignedPayload})
+			request.Headers = append(request.Headers, httpheader.Field{Name: "authorization", Value: authorization},
+				httpheader.Field{Name: "x-amz-date", Value: date}, httpheader.Field{Name: "x-amz-content-sha256", Value: sigv4.UnsignedPayload})
 		}
 		failure, isClientError := errors.AsType[*s3err.Error](verifyRequest(request, secret))
 		require.True(t, isClientError && failure.Code.Status/100 == 4)
@@ -101,7 +101,7 @@ func FuzzMalformedSignatures(f *testing.F) {
 
 // The signatures are those of the S3 API reference's example of an upload with a signed trailer.
 func TestChainMatchesReferenceExample(t *testing.T) {
-	seed, err := verifier.Parse(&sigv4.Request{Headers: httpserver.Headers{
+	seed, err := verifier.Parse(&sigv4.Request{Headers: httpheader.List{
 		{Name: "authorization", Value: "AWS4-HMAC-SHA256 Credential=id/20130524/us-east-1/s3/aws4_request,SignedHeaders=host," +
 			"Signature=106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e"},
 		{Name: "x-amz-date", Value: "20130524T000000Z"}, {Name: "x-amz-content-sha256", Value: "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"},

@@ -10,7 +10,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/metadata"
 )
 
 const (

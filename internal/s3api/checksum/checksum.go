@@ -16,7 +16,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/base/crc"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 // HeaderPrefix starts the name of every checksum header.

@@ -9,9 +9,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/xmlinput"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/xmlinput"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/s3api/checksum"
 )
 
 func TestHeadersTakeTheLaterDateAndTheAnnex(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"strconv"
 
-	"ecstore/internal/proxy/s3/checksum"
+	"ecstore/internal/s3api/checksum"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"ecstore/internal/base/buffer"
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
-	"ecstore/internal/proxy/s3/xmlinput"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
+	"ecstore/internal/s3api/xmlinput"
 )
 
 // TaggingDocument is the body of PutObjectTagging and of the response to GetObjectTagging.

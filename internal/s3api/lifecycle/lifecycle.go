@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/proxy/s3/metadata"
+	"ecstore/internal/s3api/metadata"
 )
 
 // Configuration is a LifecycleConfiguration document. It is immutable, and its zero value has no rule.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/proxy/s3/metadata"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (

@@ -3,8 +3,8 @@ package metadata
 import (
 	"encoding/binary"
 
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/s3err"
 )
 
 // maxPartSizeRuns keeps the part sizes below 1 KiB, because Attributes travel with every read. Clients cut

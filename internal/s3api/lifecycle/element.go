@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/s3err"
 )
 
 // element is any XML element. Decoding into typed structs would skip unknown elements, stray text and

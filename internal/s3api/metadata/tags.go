@@ -7,8 +7,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"ecstore/internal/proxy/s3/s3err"
-	"ecstore/internal/proxy/s3/uri"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/uri"
 )
 
 // The limits of a tag set. Lengths are in UTF-16 code units, as in AWS.

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"ecstore/internal/object"
-	"ecstore/internal/proxy/s3/checksum"
-	"ecstore/internal/proxy/s3/httpserver"
-	"ecstore/internal/proxy/s3/s3err"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/httpheader"
+	"ecstore/internal/s3api/s3err"
 )
 
 const (
@@ -109,7 +109,7 @@ func DecodeHeaders(encoded string) (Headers, error) {
 }
 
 // ExtractHeaders selects and validates the request headers that are stored with an object.
-func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) {
+func ExtractHeaders(headers httpheader.List, now time.Time) (Headers, error) {
 	lines := make([]byte, 0, 512)
 	userLength, exemptLength, hasContentType := 0, 0, false
 	for index, header := range headers {
@@ -147,7 +147,7 @@ func ExtractHeaders(headers httpserver.Headers, now time.Time) (Headers, error) 
 	return Headers{LastModified: now, Lines: string(lines)}, nil
 }
 
-func joinValues(first httpserver.Header, following httpserver.Headers) string {
+func joinValues(first httpheader.Field, following httpheader.List) string {
 	for _, header := range following {
 		if header.Name == first.Name {
 			first.Value += "," + header.Value

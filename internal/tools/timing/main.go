@@ -1,7 +1,7 @@
 // Command timing prints a Markdown table of the latency of every S3 call on several local clusters.
 // It sends one request at a time, and alternates between the clusters after each.
 //
-//	go run ./internal/proxy/s3/timing [-calls REGEXP] NAME=CLUSTER_DIRECTORY...
+//	go run ./internal/tools/timing [-calls REGEXP] NAME=CLUSTER_DIRECTORY...
 package main
 
 import (

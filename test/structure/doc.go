@@ -1,0 +1,2 @@
+// Package structure checks the dependencies between the packages of this module.
+package structure
