@@ -18,7 +18,7 @@ const progressPollInterval = time.Second
 // terminal it draws a bar whose total is the highest count so far. Interrupting the wait does not stop the
 // work in the cluster.
 func (s *operatorSession) waitWithProgress(ctx context.Context, label string, query control.HealthQuery, countRemaining func(*control.HealthAnswer) int64) (*control.HealthAnswer, error) {
-	query.WithObstacle = true
+	query.WithBlockingReason = true
 	container := mpb.New(mpb.WithOutput(s.errorOutput), mpb.WithWidth(50))
 	defer container.Wait()
 	bar := container.AddBar(0, mpb.PrependDecorators(decor.Name(label+" ")),
@@ -37,8 +37,8 @@ func (s *operatorSession) waitWithProgress(ctx context.Context, label string, qu
 			bar.SetTotal(total, true)
 			return answer, nil
 		}
-		if answer.Obstacle != "" {
-			return nil, errors.New(answer.Obstacle)
+		if answer.BlockingReason != "" {
+			return nil, errors.New(answer.BlockingReason)
 		}
 		select {
 		case <-ctx.Done():

@@ -120,7 +120,7 @@ type catalogEdit struct {
 	// deletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
 	deletedPrefix string
 	// proof is nil unless the change has a client that can be probed.
-	proof *clientProof
+	proof *clientLiveness
 }
 
 func putChange(contents catalog.Contents, deletedPrefix string, clusterVersion format.Version) []clientv3.Op {
@@ -177,7 +177,7 @@ func (d database) changeCatalog(ctx context.Context, log *mirror.Log, edit catal
 			change.AccessKeys[id] = nil
 		}
 		var revision int64
-		r := reservation{Change: change, DeletedPrefix: edit.deletedPrefix}
+		r := writeIntent{Change: change, DeletedPrefix: edit.deletedPrefix}
 		if needsProbe {
 			revision, err = d.commitAfterProbe(ctx, log, conditions, r, func() error { return edit.proof.repeatProbe(ctx, s.catalogRevision) })
 		} else {
@@ -289,8 +289,8 @@ func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int6
 	if conflict, isConflict := errors.AsType[*mirror.ConflictError](err); isConflict {
 		err = d.resolveConflict(ctx, conflict, entry)
 	}
-	// A release before version 4 may have begun any later series here, and a reader looks only for the next one.
-	if err == nil && mirror.IsLaterSeriesStart(sequence) {
+	// A release before version 4 may have begun any later log term here, and a reader looks only for the next one.
+	if err == nil && mirror.IsLaterTermStart(sequence) {
 		err = log.StoreSnapshot(change.Contents)
 	}
 	if err != nil {

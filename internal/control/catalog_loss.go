@@ -88,7 +88,7 @@ func (o *Operator) skipLostEntries(ctx context.Context, store object.Store, log 
 	lacksOldRecords := contents.LogSequence == 0 && applyVersion1Records(log, &contents) != nil
 	if isHeld || hasLostRecord || len(skipped) > 0 || lacksOldRecords {
 		removeLifecycles(contents)
-		if err := log.BeginNextSeries(contents, checkLoss); err != nil {
+		if err := log.BeginNextTerm(contents, checkLoss); err != nil {
 			return err
 		}
 		loss.Catalog.IsAccepted, loss.Catalog.SkippedEntries, loss.Catalog.LastSequence = true, skipped, contents.LogSequence

@@ -99,12 +99,12 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 // read. It is no update, deletion or revocation that has returned, because each of those stores a second entry.
 func (c *Client) lookAhead() {
 	started, current := c.readClocks(), c.state.Load()
-	sequence, seriesError := current.catalog.LogSequence, make(chan error, 1)
+	sequence, termError := current.catalog.LogSequence, make(chan error, 1)
 	if !current.allowsLookahead || sequence == 0 {
 		return
 	}
-	go func() { seriesError <- c.log.CheckSeries(sequence) }()
-	if c.log.EndsAtOrBefore(sequence+1) && <-seriesError == nil {
+	go func() { termError <- c.log.CheckTerm(sequence) }()
+	if c.log.EndsAtOrBefore(sequence+1) && <-termError == nil {
 		advanceEnd(&c.lookaheadEnd, started.addDuration(maxCatalogAge))
 	}
 }
@@ -117,14 +117,14 @@ const maxProbeSteps = 4
 func (c *Client) probeLog() error {
 	sequence := c.state.Load().catalog.LogSequence
 	for stepCount := 1; ; stepCount++ {
-		started, seriesError, applyError := c.readClocks(), make(chan error, 1), make(chan error, 1)
-		go func(sequence int64) { seriesError <- c.log.CheckSeries(sequence) }(sequence)
+		started, termError, applyError := c.readClocks(), make(chan error, 1), make(chan error, 1)
+		go func(sequence int64) { termError <- c.log.CheckTerm(sequence) }(sequence)
 		go func() { applyError <- c.advanceCopy(sequence) }()
 		laterSequence, err := c.log.FindLaterSequence(sequence)
 		if err = cmp.Or(<-applyError, err); err != nil {
 			return err
 		} else if laterSequence == 0 {
-			if err = <-seriesError; err == nil {
+			if err = <-termError; err == nil {
 				advanceEnd(&c.logCheckEnd, started.addDuration(maxCatalogAge))
 			}
 			return err

@@ -112,7 +112,7 @@ func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool 
 	if replica.LogSequence <= restored.LogSequence || slices.ContainsFunc(replica.ListUndecryptedKeys(), func(id string) bool { return restored.AccessKeys[id] == nil }) {
 		return false
 	}
-	return log.CheckSeries(replica.LogSequence) == nil
+	return log.CheckTerm(replica.LogSequence) == nil
 }
 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.

@@ -24,8 +24,8 @@ const (
 	reservationTimeout = logTimeout - 2*time.Second
 )
 
-// reservation is a change that may be in the log, and is not applied to etcd yet.
-type reservation struct {
+// writeIntent is a change that may be in the log, and is not applied to etcd yet.
+type writeIntent struct {
 	Change catalog.Change `json:"change"`
 	// DeletedPrefix, if not empty, is recorded under deletedBucketPrefix with the change.
 	DeletedPrefix string `json:"deleted_prefix,omitempty"`
@@ -38,31 +38,31 @@ type reservation struct {
 }
 
 // decodeReservation returns nil for a deleted entry.
-func decodeReservation(entry *mvccpb.KeyValue) (*reservation, error) {
+func decodeReservation(entry *mvccpb.KeyValue) (*writeIntent, error) {
 	if len(entry.Value) == 0 {
 		return nil, nil
 	}
-	r, err := decodeJSON[reservation](entry.Key, entry.Value)
+	r, err := decodeJSON[writeIntent](entry.Key, entry.Value)
 	if err == nil {
 		r.createRevision, r.modRevision = entry.CreateRevision, entry.ModRevision
 	}
 	return r, err
 }
 
-func (r reservation) buildEmptyChange() catalog.Change {
+func (r writeIntent) buildEmptyChange() catalog.Change {
 	return catalog.Change{Contents: catalog.Contents{LogSequence: r.Change.LogSequence}}
 }
 
-func (r reservation) isPending() clientv3.Cmp {
+func (r writeIntent) isPending() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(reservationKey), "=", r.createRevision)
 }
 
-func putReservation(r reservation) clientv3.Op {
+func putReservation(r writeIntent) clientv3.Op {
 	return clientv3.OpPut(reservationKey, encodeWithChecksum(reservationKey, r, format.Version3))
 }
 
 // storeReservation replaces the reservation with r.modRevision, which is 0 for none, and updates the revisions of r.
-func (d database) storeReservation(ctx context.Context, conditions []clientv3.Cmp, r *reservation) (isStored bool, _ error) {
+func (d database) storeReservation(ctx context.Context, conditions []clientv3.Cmp, r *writeIntent) (isStored bool, _ error) {
 	response, err := d.commit(ctx, append([]clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, conditions...), putReservation(*r))
 	if err != nil || !response.Succeeded {
 		return false, err
@@ -73,7 +73,7 @@ func (d database) storeReservation(ctx context.Context, conditions []clientv3.Cm
 
 // commitWithReservation returns a catalog revision that has the change of r, or 0 if one of conditions is false.
 // It cancels a reservation that it cannot complete.
-func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r reservation) (int64, error) {
+func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent) (int64, error) {
 	if isStored, err := d.storeReservation(ctx, conditions, &r); !isStored {
 		return 0, err
 	}
@@ -96,7 +96,7 @@ func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, co
 }
 
 // completeReservation stores the entry of r, and applies whichever change the entry then has.
-func (d database) completeReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+func (d database) completeReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	change := r.Change
 	if r.IsCanceled {
 		change = r.buildEmptyChange()
@@ -116,7 +116,7 @@ func (d database) completeReservation(ctx context.Context, log *mirror.Log, r re
 }
 
 // applyReservation ends r, whose entry holds stored. It reopens the replay if another control plane has written that.
-func (d database) applyReservation(ctx context.Context, log *mirror.Log, r reservation, stored catalog.Change) error {
+func (d database) applyReservation(ctx context.Context, log *mirror.Log, r writeIntent, stored catalog.Change) error {
 	operations := []clientv3.Op{clientv3.OpDelete(reservationKey), incrementLogSequence(), touchCatalog()}
 	if mirror.IsSameChange(stored, r.Change) {
 		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix, format.Version3)...)
@@ -144,7 +144,7 @@ func (d database) applyReservation(ctx context.Context, log *mirror.Log, r reser
 var errReservationChanged = errors.New("another process has taken over the reserved entry of the catalog's log")
 
 // awaitReservation returns nil once r has ended or changed its holder. It takes over after reservationTimeout.
-func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	if !r.IsReleased {
 		watchCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), reservationTimeout)
 		defer cancel()
@@ -162,7 +162,7 @@ func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r reser
 
 // takeOverReservation cancels and completes r, unless r has ended or changed its holder. The client of r, or its
 // permission, may have gone since.
-func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r reservation) error {
+func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	r.IsCanceled, r.IsReleased = true, false
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
 	if err != nil || !response.Succeeded {
@@ -178,7 +178,7 @@ func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r re
 }
 
 // abandonReservation ends r, whose entry is lost, without its change. A checkpoint follows for the proxies that have read the entry.
-func (d database) abandonReservation(ctx context.Context, r reservation) error {
+func (d database) abandonReservation(ctx context.Context, r writeIntent) error {
 	value, _, err := d.readValue(ctx, logSequenceKey, errReplayPending)
 	if err != nil {
 		return err

@@ -10,15 +10,15 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 )
 
-// Before cluster version 4, the rehearsal of a restore had the ID of the real cluster, and could begin a series of the log
+// Before cluster version 4, the rehearsal of a restore had the ID of the real cluster, and could begin a log term of the log
 // without the storage servers. A copy of the catalog from such a release may thus have a number that hides real changes.
 // An untrusted copy counts as having no change, so the log alone supplies the catalog.
 
 // isCopyTrusted reports whether a copy with sequence, which was written at copyVersion, is a state of the log in a cluster at clusterVersion.
 // Version 4 trusts no older copy, which it can afford because the upgrade has stored a snapshot. Version 3 distrusts only
-// the start of a series, which is as far as a rehearsal without servers could get.
+// the start of a log term, which is as far as a rehearsal without servers could get.
 func isCopyTrusted(sequence int64, copyVersion, clusterVersion format.Version) bool {
-	return copyVersion >= format.Version4 || clusterVersion < format.Version4 && !mirror.IsLaterSeriesStart(sequence)
+	return copyVersion >= format.Version4 || clusterVersion < format.Version4 && !mirror.IsLaterTermStart(sequence)
 }
 
 func (s *state) hasTrustedCatalog(clusterVersion format.Version) bool {

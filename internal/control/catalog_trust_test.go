@@ -128,9 +128,9 @@ func TestProxyWithoutTheControlPlaneRebuildsACacheOfVersion3(t *testing.T) {
 		for _, name := range version3Caches {
 			t.Run(fmt.Sprintf("cluster_version=%d/%s", clusterVersion, name), func(t *testing.T) {
 				h := startVersion3History(t, clusterVersion)
-				// A real series begins with the number of the rehearsal's.
-				require.NoError(t, h.log.BeginNextSeries(h.expected, nil))
-				h.expected.LogSequence = mirror.GetNextSeriesStart(h.expected.LogSequence)
+				// A real log term begins with the number of the rehearsal's.
+				require.NoError(t, h.log.BeginNextTerm(h.expected, nil))
+				h.expected.LogSequence = mirror.GetNextTermStart(h.expected.LogSequence)
 				m := h.followControlPlane().clusterMap
 				h.members[0].stop()
 				proxy, err := Connect(t.Context(), ClientOptions{Access: h.access, Directory: copyVersion3Cache(t, name), WithCatalog: true})
@@ -168,13 +168,13 @@ func TestMemberFromBeforeTheUpgradeReplaysTheWholeLog(t *testing.T) {
 	h.waitForContents(h.connect(directory, true), h.expected)
 }
 
-func TestCheckpointOfAnOlderForcedResumeReachesCopiesOfEverySeries(t *testing.T) {
+func TestCheckpointOfAnOlderForcedResumeReachesCopiesOfEveryTerm(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
 	c.log = c.openAtVersion(format.Version3)
 	proxy := newDisconnectedClient(c.log, c.readContents())
 	_, err := c.commit(ctx, nil, clientv3.OpDelete(logSequenceKey))
 	require.NoError(t, err)
-	_, err = c.commit(ctx, nil, createLogSequence(mirror.GetNextSeriesStart(mirror.GetNextSeriesStart(1))), putOutboxEntry(catalog.Change{IsCheckpoint: true}))
+	_, err = c.commit(ctx, nil, createLogSequence(mirror.GetNextTermStart(mirror.GetNextTermStart(1))), putOutboxEntry(catalog.Change{IsCheckpoint: true}))
 	require.NoError(t, err)
 	require.NoError(t, c.RevokeAccessKey(ctx, c.log, c.accessKey.ID))
 	require.NoError(t, proxy.probeLog())

@@ -15,25 +15,25 @@ import (
 // A repeated probe has the shorter timeout, because the other changes of the catalog wait for it.
 const firstProbeTimeout, repeatedProbeTimeout = 5 * time.Second, time.Second
 
-// clientProof says that the client of a change still waited after catalogRevision. A change that begins after that client has left
+// clientLiveness says that the client of a change still waited after catalogRevision. A change that begins after that client has left
 // gets a higher revision, so the proof holds until the entry changes.
-type clientProof struct {
+type clientLiveness struct {
 	probe           catalog.Probe
 	catalogRevision int64
 }
 
 // probeClient returns nil if ctx has no catalog.Probe. catalogRevision must have been committed.
-func probeClient(ctx context.Context, catalogRevision int64) (*clientProof, error) {
+func probeClient(ctx context.Context, catalogRevision int64) (*clientLiveness, error) {
 	probe := catalog.GetProbe(ctx)
 	if probe == nil {
 		return nil, nil
 	} else if catalog.HasRepeatedProbe(ctx) {
 		// The entry is contended, and the response has too few bytes for two probes in each change of a request.
-		return &clientProof{probe: probe}, nil
+		return &clientLiveness{probe: probe}, nil
 	} else if !probe(firstProbeTimeout) {
 		return nil, object.ErrAbandoned
 	}
-	return &clientProof{probe, catalogRevision}, nil
+	return &clientLiveness{probe, catalogRevision}, nil
 }
 
 // isProofOutdated reports whether the entry of edit has changed since edit.proof. s has only that entry.
@@ -47,7 +47,7 @@ func (d database) isProofOutdated(ctx context.Context, edit catalogEdit, s *stat
 }
 
 // repeatProbe advances p to catalogRevision, which must have been committed.
-func (p *clientProof) repeatProbe(ctx context.Context, catalogRevision int64) error {
+func (p *clientLiveness) repeatProbe(ctx context.Context, catalogRevision int64) error {
 	catalog.RecordRepeatedProbe(ctx)
 	if !p.probe(repeatedProbeTimeout) {
 		return object.ErrAbandoned
@@ -58,8 +58,8 @@ func (p *clientProof) repeatProbe(ctx context.Context, catalogRevision int64) er
 
 // commitAfterProbe is commitWithReservation for a change with an outdated proof. It reserves the entry for an empty change
 // while repeatProbe runs, so no other change outdates that probe, and a takeover cannot apply the change of r.
-func (d database) commitAfterProbe(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r reservation, repeatProbe func() error) (revision int64, _ error) {
-	placeholder := reservation{Change: r.buildEmptyChange()}
+func (d database) commitAfterProbe(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent, repeatProbe func() error) (revision int64, _ error) {
+	placeholder := writeIntent{Change: r.buildEmptyChange()}
 	if isStored, err := d.storeReservation(ctx, conditions, &placeholder); !isStored {
 		return 0, err
 	}

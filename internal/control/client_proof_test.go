@@ -85,7 +85,7 @@ func TestContendedBucketIsMarkedAndDeletedWithThreeProbes(t *testing.T) {
 // setPolicyWithOutdatedProof creates the bucket "tiles", and checks that the change of its policy leaves no reservation.
 func (c *testCluster) setPolicyWithOutdatedProof(ctx context.Context, probe catalog.Probe) error {
 	c.insertBucket(catalog.Bucket{Name: "tiles", ID: "A"})
-	_, changeError := c.changeCatalog(catalog.WithProbe(ctx, probe), c.log, catalogEdit{key: bucketPrefix + "tiles", proof: &clientProof{probe: probe},
+	_, changeError := c.changeCatalog(catalog.WithProbe(ctx, probe), c.log, catalogEdit{key: bucketPrefix + "tiles", proof: &clientLiveness{probe: probe},
 		apply: func(contents catalog.Contents) error {
 			contents.Buckets["tiles"].Policy = "open"
 			return nil

@@ -15,15 +15,15 @@ import (
 
 func TestCatalogOfARehearsalIsNotConfirmedAtVersion3(t *testing.T) {
 	t.Parallel()
-	l, seriesStart := newTestLog(), mirror.GetNextSeriesStart(1)
+	l, termStart := newTestLog(), mirror.GetNextTermStart(1)
 	l.log = l.openAtVersion(format.Version3)
 	client := newProbingClient(t, l)
 	l.storeRevocation(t, 2)
-	client.state.Load().catalog.LogSequence = seriesStart
+	client.state.Load().catalog.LogSequence = termStart
 	_, err := client.GetAccessKey(t.Context(), "revoked")
 	require.ErrorIs(t, err, errCatalogUnconfirmed)
 
-	require.NoError(t, l.log.StoreChange(seriesStart, client.state.Load().catalog.BuildCheckpoint()))
+	require.NoError(t, l.log.StoreChange(termStart, client.state.Load().catalog.BuildCheckpoint()))
 	_, err = client.GetAccessKey(t.Context(), "valid")
 	require.NoError(t, err)
 }

@@ -26,9 +26,9 @@ type HealthQuery struct {
 	// WithProxies makes the proxies ping the storage servers too.
 	WithProxies    bool `json:"with_proxies,omitempty"`
 	WithMembership bool `json:"with_membership,omitempty"`
-	// WithObstacle is for commands that wait.
-	WithObstacle   bool `json:"with_obstacle,omitempty"`
-	WithPartitions bool `json:"with_partitions,omitempty"`
+	// WithBlockingReason is for commands that wait.
+	WithBlockingReason bool `json:"with_obstacle,omitempty"`
+	WithPartitions     bool `json:"with_partitions,omitempty"`
 	// WithUsage replaces the rest of the answer by Usage.
 	WithUsage bool `json:"with_usage,omitempty"`
 }
@@ -42,11 +42,11 @@ type HealthAnswer struct {
 	SelectedCount int    `json:"selected_count,omitempty"`
 	// RemainingSlots is the result of health.Cluster.CountRemainingSlots.
 	RemainingSlots int `json:"remaining_slots,omitempty"`
-	// Obstacle, if not empty, is why the cluster cannot finish its work without an operator.
-	Obstacle   string             `json:"obstacle,omitempty"`
-	Partitions []health.Partition `json:"partitions,omitempty"`
-	EncodedMap []byte             `json:"encoded_map,omitempty"`
-	Usage      *usage.Report      `json:"usage,omitempty"`
+	// BlockingReason, if not empty, is why the cluster cannot finish its work without an operator.
+	BlockingReason string             `json:"obstacle,omitempty"`
+	Partitions     []health.Partition `json:"partitions,omitempty"`
+	EncodedMap     []byte             `json:"encoded_map,omitempty"`
+	Usage          *usage.Report      `json:"usage,omitempty"`
 }
 
 // ClusterStatus is the output of `ecstore status`.
@@ -128,10 +128,10 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		}
 	}
 	if query.WithMembership {
-		answer.RemainingSlots, answer.Obstacle = cluster.CountRemainingSlots()
+		answer.RemainingSlots, answer.BlockingReason = cluster.CountRemainingSlots()
 	}
-	if query.WithObstacle {
-		answer.Obstacle = cmp.Or(prober.describeLoss(ctx, cluster), answer.Obstacle)
+	if query.WithBlockingReason {
+		answer.BlockingReason = cmp.Or(prober.describeLoss(ctx, cluster), answer.BlockingReason)
 	}
 	if query.WithPartitions {
 		answer.Partitions, answer.EncodedMap = cluster.Partitions, m.Encode()

@@ -150,7 +150,7 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 		if err != nil {
 			return err
 		}
-		// A quorum of promoted witnesses would not wait for the markers that a new holder inherits.
+		// A quorum of promoted non-empty replicas would not wait for the markers that a new holder inherits.
 		var blocked, promotable []protocol.PartitionID
 		var pendingCount int
 		for _, partition := range loss.Partitions {
@@ -170,7 +170,7 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 			}
 		}
 		if pendingCount == 0 {
-			return prober.promoteWitnesses(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
+			return prober.promoteNonEmptyReplicas(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
 		}
 		if time.Now().After(deadline) {
 			return errors.Join(fmt.Errorf("%d partitions still refuse writes after %s", pendingCount, lossTimeout), errPrevious)
@@ -182,7 +182,7 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 		if errPrevious = err; err == errNotChosen {
 			continue
 		} else if err == nil && m.Version == cluster.Map.Version {
-			err = prober.promoteWitnesses(ctx, cluster, promotable, (*health.Partition).SelectNewWitnesses)
+			err = prober.promoteNonEmptyReplicas(ctx, cluster, promotable, (*health.Partition).SelectNewNonEmptyReplicas)
 		}
 		if err != nil {
 			return err
@@ -252,8 +252,8 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *prober, cl
 	})
 }
 
-// promoteWitnesses sends wire.MessageAcceptLoss to the selected slots of each of partitions.
-func (p *prober) promoteWitnesses(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID, selectSlots func(*health.Partition) protocol.SlotSet) error {
+// promoteNonEmptyReplicas sends wire.MessageAcceptLoss to the selected slots of each of partitions.
+func (p *prober) promoteNonEmptyReplicas(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID, selectSlots func(*health.Partition) protocol.SlotSet) error {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentPromotions)
 	for _, partition := range partitions {

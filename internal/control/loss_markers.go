@@ -13,27 +13,27 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// After an accepted loss, the new holders learn keys only from the witnesses that hold a slot. The checks of this file
+// After an accepted loss, the new holders learn keys only from the non-empty replicas that hold a slot. The checks of this file
 // delay the acceptance while a readable disk has a marker that those lack.
 
 // markerComparison names the servers of one partition whose markers are compared.
 type markerComparison struct {
-	// failing holds the witnesses and first predecessors whose disks fail writes, and witnesses the working witnesses.
-	failing, witnesses []protocol.NodeID
+	// failing holds the non-empty replicas and first predecessors whose disks fail writes, and non-empty replicas the working non-empty replicas.
+	failing, nonEmptyReplicas []protocol.NodeID
 }
 
 // newMarkerComparison returns the zero value if the working holders have a quorum, and thus every committed state.
 func newMarkerComparison(cluster *health.Cluster, partition protocol.PartitionID) (c markerComparison) {
 	p, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
-	if protocol.HasCurrentQuorum(p.Voters&p.Counted, p.Witnesses&p.Counted, true) {
+	if protocol.HasCurrentQuorum(p.Voters&p.Counted, p.NonEmptyReplicas&p.Counted, true) {
 		return c
 	}
 	for slot := range protocol.AllSlots.All() {
 		id := assignment.Nodes[slot]
-		if !p.Witnesses.Contains(slot) {
+		if !p.NonEmptyReplicas.Contains(slot) {
 			id = assignment.GetFirstPredecessor(slot).Node
 		} else if p.Counted.Contains(slot) {
-			c.witnesses = append(c.witnesses, id)
+			c.nonEmptyReplicas = append(c.nonEmptyReplicas, id)
 		}
 		if id != 0 && cluster.Nodes[id-1].Condition == health.ConditionFailing {
 			c.failing = append(c.failing, id)
@@ -50,11 +50,11 @@ func (p *prober) checkMarkers(ctx context.Context, cluster *health.Cluster, loss
 	var names []string
 	for _, partition := range loss.Partitions {
 		c, passed, previousCount := newMarkerComparison(cluster, partition), loss.passedComparisons[partition], len(names)
-		if slices.Equal(c.failing, passed.failing) && slices.Equal(c.witnesses, passed.witnesses) {
+		if slices.Equal(c.failing, passed.failing) && slices.Equal(c.nonEmptyReplicas, passed.nonEmptyReplicas) {
 			continue
 		}
-		s := partitionScanner{m: cluster.Map, partition: partition, holderCount: len(c.witnesses)}
-		for _, id := range c.witnesses {
+		s := partitionScanner{m: cluster.Map, partition: partition, holderCount: len(c.nonEmptyReplicas)}
+		for _, id := range c.nonEmptyReplicas {
 			s.peers = append(s.peers, p.getNodePeer(cluster.Map, id))
 		}
 		for _, id := range c.failing {
@@ -121,17 +121,17 @@ func (s *partitionScanner) coversEntries(ctx context.Context, entries []protocol
 	return true, nil
 }
 
-// isInheriting reports whether partition has no quorum, and a new holder that will become a witness with the markers of its predecessors.
+// isInheriting reports whether partition has no quorum, and a new holder that will become a non-empty replica with the markers of its predecessors.
 func (p *prober) isInheriting(ctx context.Context, cluster *health.Cluster, partition protocol.PartitionID) (bool, error) {
 	state, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
 	hasFailed := func(predecessor protocol.Predecessor) bool { return !cluster.Nodes[predecessor.Node-1].IsWorking() }
-	for slot := range (assignment.Joining &^ state.Witnesses).All() {
+	for slot := range (assignment.Joining &^ state.NonEmptyReplicas).All() {
 		first := assignment.GetFirstPredecessor(slot).Node
 		if state.HasQuorum() || first == 0 || !cluster.Nodes[assignment.Nodes[slot]-1].IsWorking() || slices.ContainsFunc(assignment.ListPredecessors(slot), hasFailed) {
 			continue
 		}
 		reply, err := scanPartition(ctx, p.getNodePeer(cluster.Map, first), cluster.Map, &protocol.ScanRequest{Partition: partition})
-		if err != nil || reply.WasWitness {
+		if err != nil || reply.WasNonEmpty {
 			return err == nil, err
 		}
 	}

@@ -26,28 +26,28 @@ func TestLossIsRefusedWhileOnlyAFailingServerKnowsAState(t *testing.T) {
 	}
 	older, newer, tombstone := newState(1, protocol.Marker{}), newState(2, protocol.Marker{}), newState(3, protocol.Marker{Deleted: true})
 	for name, test := range map[string]struct {
-		failingState, witnessState protocol.State
-		witnesses                  protocol.SlotSet
-		isRefused                  bool
+		failingState, nonEmptyReplicaState protocol.State
+		nonEmptyReplicas                   protocol.SlotSet
+		isRefused                          bool
 	}{
-		"no working witness":  {newer, newer, 0b01, true},
-		"missed creation":     {newer, protocol.State{}, 0b11, true},
-		"missed overwrite":    {newer, older, 0b11, true},
-		"missed deletion":     {tombstone, older, 0b11, true},
-		"equal state":         {newer, newer, 0b11, false},
-		"later deletion":      {newer, tombstone, 0b11, false},
-		"reclaimed tombstone": {tombstone, protocol.State{}, 0b11, false},
-		"working quorum":      {newer, older, protocol.AllSlots, false},
+		"no working non-empty replica": {newer, newer, 0b01, true},
+		"missed creation":              {newer, protocol.State{}, 0b11, true},
+		"missed overwrite":             {newer, older, 0b11, true},
+		"missed deletion":              {tombstone, older, 0b11, true},
+		"equal state":                  {newer, newer, 0b11, false},
+		"later deletion":               {newer, tombstone, 0b11, false},
+		"reclaimed tombstone":          {tombstone, protocol.State{}, 0b11, false},
+		"working quorum":               {newer, older, protocol.AllSlots, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := startFakeServers(t, func(m *placement.Map, serverIndex int, _ int64) []byte {
-				entry := protocol.ScanEntry{Key: "key", State: test.witnessState}
+				entry := protocol.ScanEntry{Key: "key", State: test.nonEmptyReplicaState}
 				if m.Partitions[0].Nodes[0] == protocol.NodeID(serverIndex+1) {
 					entry.State = test.failingState
 				}
 				return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0], Entries: []protocol.ScanEntry{entry}})
 			})
-			cluster := newWorkingCluster(m, health.Partition{Counted: protocol.AllSlots &^ 1, Witnesses: test.witnesses})
+			cluster := newWorkingCluster(m, health.Partition{Counted: protocol.AllSlots &^ 1, NonEmptyReplicas: test.nonEmptyReplicas})
 			failingNode := &cluster.Nodes[m.Partitions[0].Nodes[0]-1]
 			failingNode.Condition = health.ConditionFailing
 			prober := newOperatorProber(testCredentials)
@@ -67,9 +67,9 @@ func TestLossIsRefusedWhileOnlyAFailingServerKnowsAState(t *testing.T) {
 
 func TestLossAwaitsOnlyAnInheritanceThatCanSucceed(t *testing.T) {
 	for name, test := range map[string]struct {
-		condition            health.Condition
-		witnesses            protocol.SlotSet
-		wasWitness, expected bool
+		condition             health.Condition
+		nonEmptyReplicas      protocol.SlotSet
+		wasNonEmpty, expected bool
 	}{
 		"working predecessor": {health.ConditionUp, 0, true, true},
 		"wiped predecessor":   {health.ConditionUp, 0, false, false},
@@ -79,11 +79,11 @@ func TestLossAwaitsOnlyAnInheritanceThatCanSucceed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := startFakeServers(t, func(m *placement.Map, _ int, _ int64) []byte {
-				return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0], WasWitness: test.wasWitness})
+				return wire.AppendScanReply(nil, &protocol.ScanReply{Assignment: m.Partitions[0], WasNonEmpty: test.wasNonEmpty})
 			}).Clone()
 			m.Nodes = append(m.Nodes, placement.Node{ID: protocol.SlotCount + 1})
 			m.Partitions[0].ChangeHolder(0, protocol.SlotCount+1)
-			cluster := newWorkingCluster(m, health.Partition{Counted: protocol.AllSlots, Witnesses: test.witnesses})
+			cluster := newWorkingCluster(m, health.Partition{Counted: protocol.AllSlots, NonEmptyReplicas: test.nonEmptyReplicas})
 			cluster.Nodes[m.Partitions[0].GetFirstPredecessor(0).Node-1].Condition = test.condition
 			prober := newOperatorProber(testCredentials)
 			defer prober.close()

@@ -87,8 +87,8 @@ func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequ
 		_, err := d.checkLogEnd(ctx, log)
 		return err == nil, err
 	}
-	if err := log.CheckSeries(replicaSequence); err != nil {
-		return err == mirror.ErrUnknownSeries, err
+	if err := log.CheckTerm(replicaSequence); err != nil {
+		return err == mirror.ErrUnknownTerm, err
 	}
 	return false, d.reopenReplay(ctx, position, position.sequence, clientv3.OpDelete(outboxPrefix, clientv3.WithPrefix()))
 }
@@ -97,7 +97,7 @@ func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequ
 type logPosition struct {
 	catalogRevision, sequence, outboxCount int64
 	hasChangedSinceRestore                 bool
-	reservation                            *reservation
+	reservation                            *writeIntent
 }
 
 func (p logPosition) isReserved(sequence int64) bool {

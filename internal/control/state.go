@@ -34,7 +34,7 @@ type state struct {
 	// allowsLookahead means that catalog has every change from before version 3, whose authors stored no second entry. See Client.lookAhead.
 	allowsLookahead bool
 	// reservation is the value of reservationKey, or nil.
-	reservation *reservation
+	reservation *writeIntent
 	// unloggedRevocations has the IDs under revocationPrefix.
 	unloggedRevocations map[string]*struct{}
 }

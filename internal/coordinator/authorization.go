@@ -27,9 +27,9 @@ func AwaitAuthorization(client protocol.Client) {
 // QueuedClient is Client, which may be nil, for a check that only ends a wait in a queue.
 type QueuedClient struct{ Client protocol.Client }
 
-// IsDisconnected is false while the authorization is pending.
-func (c QueuedClient) IsDisconnected() bool {
-	return c.Client != nil && !isAuthorizationPending(c.Client) && c.Client.IsDisconnected()
+// IsCanceled is false while the authorization is pending.
+func (c QueuedClient) IsCanceled() bool {
+	return c.Client != nil && !isAuthorizationPending(c.Client) && c.Client.IsCanceled()
 }
 
 // postponedOutcome holds the arguments of a call of Run.handleOutcome.

@@ -69,7 +69,7 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	r.contacted.Add(slot)
 	r.outstanding[class].Add(slot)
 	if r.schedule.isCharged {
-		r.cluster.hedges.debt.Add(r.cluster.getHedgeCost(class))
+		r.cluster.hedges.usedTokens.Add(r.cluster.getHedgeCost(class))
 	}
 	if class == classFetch && r.outstanding[classRead] != 0 {
 		class = classRead // findFetchHedge extends the delay if the votes arrive in time.

@@ -14,9 +14,9 @@ import (
 const (
 	// A request that may read the disk costs diskCost, and any other voteCost.
 	voteCost, diskCost = 50, 500
-	maxHedgeDebt       = 256 * diskCost
-	// scarceHedgeDebt is not repaid while disks are scarce, since the whole reserve would fill their queues.
-	scarceHedgeDebt = maxHedgeDebt * 3 / 4
+	maxHedgeTokens     = 256 * diskCost
+	// pressuredHedgeTokens are not refilled while disks are under pressure, since the whole reserve would fill their queues.
+	pressuredHedgeTokens = maxHedgeTokens * 3 / 4
 	// A reply repays its cost divided by one of these.
 	repaymentDivisor, congestedRepaymentDivisor = 10, 50
 	// shedBackoff is shorter than the queue of a server that sheds.
@@ -34,17 +34,17 @@ func getRequestCost(class trafficClass) int64 {
 
 // hedgeBudget is a token bucket. The zero hedgeBudget is full.
 type hedgeBudget struct {
-	debt                       atomic.Int64
+	usedTokens                 atomic.Int64
 	hedgeCount, postponedCount atomic.Int64
 	// backoffEnd is the uptime until which CheckBackoff fails.
 	backoffEnd atomic.Int64
 }
 
-func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeDebt }
+func (b *hedgeBudget) isExhausted() bool { return b.usedTokens.Load() >= maxHedgeTokens }
 
-func (b *hedgeBudget) repayDebt(amount, minDebt int64) {
-	if b.debt.Load() > minDebt {
-		b.debt.Add(-amount)
+func (b *hedgeBudget) refillTokens(amount, minUsedTokens int64) {
+	if b.usedTokens.Load() > minUsedTokens {
+		b.usedTokens.Add(-amount)
 	}
 }
 
@@ -56,9 +56,9 @@ func (c *Cluster) mayAvoidCopy(node *Node, now time.Duration) bool {
 	return c.isKnownSlow(node, now)
 }
 
-// isKnownSlow ignores a new mark while disks are scarce. It is then mostly due to a transient queue, and avoiding it would cause more marks.
+// isKnownSlow ignores a new mark while disks are under pressure. It is then mostly due to a transient queue, and avoiding it would cause more marks.
 func (c *Cluster) isKnownSlow(node *Node, now time.Duration) bool {
-	return node.hasLastingMark(now) || node.hasCondition(conditionSlowReads|conditionSlowDisk) && !c.areDisksScarce(now)
+	return node.hasLastingMark(now) || node.hasCondition(conditionSlowReads|conditionSlowDisk) && !c.areDisksUnderPressure(now)
 }
 
 func isMajoritySlow(nodes *[protocol.MaxSourceCount]*Node) bool {
@@ -100,7 +100,7 @@ func (c *Cluster) ClaimWindowHedge(nodes *[protocol.MaxSourceCount]*Node, late p
 	}
 	isAllowed, isCharged := c.decideHedge(nodes, late, age >= protocol.HedgePostponement*delay, getUptime())
 	if isCharged {
-		c.hedges.debt.Add(protocol.MaxUnavailableSlots * diskCost)
+		c.hedges.usedTokens.Add(protocol.MaxUnavailableSlots * diskCost)
 	}
 	return isAllowed
 }

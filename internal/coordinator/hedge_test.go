@@ -14,7 +14,7 @@ import (
 
 func (f *fixture) setLoad(isExhausted, isCongested bool) {
 	if isExhausted {
-		f.cluster.hedges.debt.Store(2 * maxHedgeDebt)
+		f.cluster.hedges.usedTokens.Store(2 * maxHedgeTokens)
 	}
 	if isCongested {
 		f.cluster.latencies[classWindow].congestionEnd.Store(int64(getUptime() + time.Hour))
@@ -76,7 +76,7 @@ func TestShedFetchEndsTheReadOnlyWithoutBudgetAndRoom(t *testing.T) {
 func TestCongestedWindowsHedgeOnlyTheirShare(t *testing.T) {
 	f, hedgeCount := newFixture(t, 0), 0
 	f.setLoad(false, true)
-	f.cluster.hedges.debt.Store(maxHedgeDebt)
+	f.cluster.hedges.usedTokens.Store(maxHedgeTokens)
 	const sampleCount = 1000
 	for range sampleCount {
 		f.cluster.observeSample(classRead, 0, getUptime())
@@ -97,13 +97,13 @@ func TestCongestionIsARiseOfTheMedianOrAStandingQueue(t *testing.T) {
 		return cluster.isCongested(now)
 	}
 	require.False(t, isCongestedAfter(time.Minute, 8*time.Millisecond))
-	require.False(t, cluster.areDisksScarce(now))
+	require.False(t, cluster.areDisksUnderPressure(now))
 	require.Greater(t, cluster.getHedgeDelay(classFetch), 10*cluster.getHedgeDelay(classRead))
 	require.True(t, isCongestedAfter(time.Second, 30*time.Millisecond))
 	require.True(t, isCongestedAfter(10*time.Minute, 100*time.Millisecond))
 	require.False(t, isCongestedAfter(2*congestionDuration, 8*time.Millisecond))
-	require.True(t, cluster.areDisksScarce(now))
-	require.False(t, cluster.areDisksScarce(now+scarcityDuration))
+	require.True(t, cluster.areDisksUnderPressure(now))
+	require.False(t, cluster.areDisksUnderPressure(now+pressureDuration))
 }
 
 func TestPromptPingLeavesTheMarkOfASlowDisk(t *testing.T) {
@@ -147,7 +147,7 @@ func TestLateReadsAreCongestionOnlyIfTheyAreSpreadOverTheDisks(t *testing.T) {
 	}
 }
 
-func TestNewMarkAvoidsAWholeCopyUnlessDisksAreScarce(t *testing.T) {
+func TestNewMarkAvoidsAWholeCopyUnlessDisksAreUnderPressure(t *testing.T) {
 	for _, mark := range []condition{conditionSlowReads, conditionSlowDisk} {
 		f, copySlot := newFixture(t, 0), protocol.GetCopySlot("key")
 		node, now := f.run.Nodes[copySlot], getUptime()

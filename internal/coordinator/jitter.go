@@ -55,7 +55,7 @@ func (c *Cluster) detectJitter(class trafficClass, latency, now time.Duration) {
 // HasJitter reports whether many replies are late, although the disks are prompt and the proxy is not overloaded.
 func (c *Cluster) HasJitter() bool { return c.hasJitter.Load() }
 
-// getHedgeCost returns the debt for one request of a hedge.
+// getHedgeCost returns the tokens for one request of a hedge.
 func (c *Cluster) getHedgeCost(class trafficClass) int64 {
 	if c.hasJitter.Load() {
 		return min(getRequestCost(class), jitterDiskCost)
@@ -70,6 +70,6 @@ func (c *Cluster) getFirstHedgeDelay(class trafficClass) time.Duration {
 	if class > classFetch || !c.hasJitter.Load() {
 		return delay
 	}
-	unusedShare := min(max(1-2*float64(c.hedges.debt.Load())/maxHedgeDebt, 0), 1)
+	unusedShare := min(max(1-2*float64(c.hedges.usedTokens.Load())/maxHedgeTokens, 0), 1)
 	return delay - time.Duration(unusedShare*float64(delay-hedgeMargins[class])*(hedgeMultiple-minHedgeMultiple)/hedgeMultiple)
 }

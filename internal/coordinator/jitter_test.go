@@ -56,7 +56,7 @@ func TestEarlyHedgesLeaveHalfOfTheBudget(t *testing.T) {
 	observeReplies(cluster, 4*time.Millisecond, true, true)
 	require.InEpsilon(t, 8*time.Millisecond+hedgeMargins[classRead], cluster.getFirstHedgeDelay(classRead), 0.1)
 	require.Equal(t, cluster.getHedgeDelay(classWrite), cluster.getFirstHedgeDelay(classWrite))
-	cluster.hedges.debt.Store(maxHedgeDebt / 2)
+	cluster.hedges.usedTokens.Store(maxHedgeTokens / 2)
 	require.Equal(t, cluster.getHedgeDelay(classRead), cluster.getFirstHedgeDelay(classRead))
 }
 

@@ -60,8 +60,8 @@ const (
 	maxHealthyDiskLatency = 20 * time.Millisecond
 	// congestionDuration outlasts the marks that the queues of a congestion have caused.
 	congestionDuration = 2 * time.Second
-	// scarcityDuration is how long disks count as close to their limit after their median has shown queues.
-	scarcityDuration = 30 * time.Second
+	// pressureDuration is how long disks count as close to their limit after their median has shown queues.
+	pressureDuration = 30 * time.Second
 	// A late read of a disk that is not marked adds lateSpreadScore, and a prompt one subtracts 1. So congestedSpreadScore
 	// is reached if over 1 in 64 are late, but not by the 12 late reads that mark 4 slow disks.
 	lateSpreadScore, congestedSpreadScore = 64, 16 * 64
@@ -87,7 +87,7 @@ type latencyEstimate struct {
 	congestionEnd atomic.Int64
 	// spreadScore counts the late reads of disks that are not marked as slow.
 	spreadScore atomic.Int64
-	// scarcityEnd is scarcityDuration after the median was last far above base.
+	// scarcityEnd is pressureDuration after the median was last far above base.
 	scarcityEnd atomic.Int64
 	_           [16]byte // Keeps the estimates on separate cache lines.
 }
@@ -107,7 +107,7 @@ func (e *latencyEstimate) moveMedian(latency time.Duration) {
 func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 	median, base := e.getMedian(), time.Duration(e.base.Load())
 	if median > 2*base+margin {
-		e.scarcityEnd.Store(int64(now + scarcityDuration))
+		e.scarcityEnd.Store(int64(now + pressureDuration))
 		e.congestionEnd.Store(int64(now + congestionDuration))
 	}
 	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > baseInterval {
@@ -153,11 +153,11 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 	if c.isCongested(now) {
 		divisor = congestedRepaymentDivisor
 	}
-	var minDebt int64
-	if c.areDisksScarce(now) {
-		minDebt = scarceHedgeDebt
+	var minUsedTokens int64
+	if c.areDisksUnderPressure(now) {
+		minUsedTokens = pressuredHedgeTokens
 	}
-	c.hedges.repayDebt(latencySampling*getRequestCost(class)/divisor, minDebt)
+	c.hedges.refillTokens(latencySampling*getRequestCost(class)/divisor, minUsedTokens)
 	if class != classRead && class != classFetch {
 		return
 	}
@@ -194,7 +194,7 @@ func (c *Cluster) isCongested(now time.Duration) bool {
 	return int64(now) < max(c.latencies[classFetch].congestionEnd.Load(), c.latencies[classWindow].congestionEnd.Load())
 }
 
-func (c *Cluster) areDisksScarce(now time.Duration) bool {
+func (c *Cluster) areDisksUnderPressure(now time.Duration) bool {
 	return int64(now) < c.latencies[classFetch].scarcityEnd.Load()
 }
 

@@ -56,8 +56,8 @@ type Node struct {
 	latencies         [trafficClassCount]serverLatency
 	// window is guarded by the mutex of Cluster.pieces.
 	window sendWindow
-	// overdraft counts the bytes that passing pieces have sent beyond window. Waiting ones may send as many.
-	overdraft int64
+	// excessBytes counts the bytes that passing pieces have sent beyond window. Waiting ones may send as many.
+	excessBytes int64
 }
 
 // clockSample is an immutable PeerClock, with its last reading.

@@ -26,7 +26,7 @@ const (
 
 // pieceQueue holds the pieces that wait for a PiecePermit.
 type pieceQueue struct {
-	// mutex also guards Node.window, Node.overdraft and every PiecePermit.
+	// mutex also guards Node.window, Node.excessBytes and every PiecePermit.
 	mutex  sync.Mutex
 	shared sendWindow
 	// waiting is sorted by finishTag. virtualTime is what each would have sent if they all sent at once.
@@ -85,7 +85,7 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 		select {
 		case <-p.admitted:
 		case <-time.After(deadline / checksPerDeadline):
-			isAbandoned = QueuedClient{client}.IsDisconnected()
+			isAbandoned = QueuedClient{client}.IsCanceled()
 		}
 		q.mutex.Lock()
 	}
@@ -96,29 +96,29 @@ func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placeme
 // wait so long for the mutex that admitted pieces miss their deadline.
 func (p *PiecePermit) tryAdmission(now time.Duration) {
 	c := p.cluster
-	if !c.pieces.shared.hasRoom(initialSharedWindow, maxSharedWindow, now, c.config.Timing) {
+	if !c.pieces.shared.hasCapacity(initialSharedWindow, maxSharedWindow, now, c.config.Timing) {
 		return
 	}
-	if hasRoom, _ := p.checkServerWindows(now); hasRoom {
+	if hasCapacity, _ := p.checkServerWindows(now); hasCapacity {
 		c.admitPieces(now, p)
 	}
 }
 
-// checkServerWindows reports whether enough servers have room for p, and whether that needs their overdraft.
-func (p *PiecePermit) checkServerWindows(now time.Duration) (hasRoom, usesOverdraft bool) {
+// checkServerWindows reports whether enough servers have room for p, and whether that needs their excess bytes.
+func (p *PiecePermit) checkServerWindows(now time.Duration) (hasCapacity, usesExcessBytes bool) {
 	if p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) }) {
 		return true, false
 	}
 	// Pieces that can do without a server fill it beyond its window, which would starve one that needs it.
-	usesOverdraft = now-p.start > p.cluster.config.Timing.Deadline/checksPerDeadline &&
-		p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || n.overdraft >= p.size && !n.hasBacklog(now) })
-	return usesOverdraft, usesOverdraft
+	usesExcessBytes = now-p.start > p.cluster.config.Timing.Deadline/checksPerDeadline &&
+		p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) || n.excessBytes >= p.size && !n.hasBacklog(now) })
+	return usesExcessBytes, usesExcessBytes
 }
 
 // admitPieces admits the first waiting pieces that have room. It always considers own, which may be nil.
 func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 	q := &c.pieces
-	for index := 0; index < len(q.waiting) && q.shared.hasRoom(initialSharedWindow, maxSharedWindow, now, c.config.Timing); {
+	for index := 0; index < len(q.waiting) && q.shared.hasCapacity(initialSharedWindow, maxSharedWindow, now, c.config.Timing); {
 		if index == maxSkippedPieces {
 			if index = slices.Index(q.waiting, own); index < maxSkippedPieces {
 				return
@@ -126,15 +126,15 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 			own = nil
 		}
 		p := q.waiting[index]
-		hasRoom, usesOverdraft := p.checkServerWindows(now)
-		if hasRoom {
+		hasCapacity, usesExcessBytes := p.checkServerWindows(now)
+		if hasCapacity {
 			q.virtualTime += 1 + p.size/int64(len(q.waiting))
 			q.waiting = slices.Delete(q.waiting, index, index+1)
-			p.reserveWindows(now, usesOverdraft)
+			p.reserveWindows(now, usesExcessBytes)
 		}
 		if index >= maxSkippedPieces {
 			return
-		} else if !hasRoom {
+		} else if !hasCapacity {
 			index++
 		}
 	}
@@ -142,16 +142,16 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 
 // getWindowState reports whether a piece may go to the server now, and whether the server is so far behind that it must
 // get none although the others are ready. A backlog that the window has earned does not count.
-func (n *Node) getWindowState(now time.Duration) (hasRoom, hasBacklog bool) {
+func (n *Node) getWindowState(now time.Duration) (hasCapacity, hasBacklog bool) {
 	w := &n.window
-	hasRoom = w.hasRoom(initialWindow, maxServerWindow, now, n.cluster.config.Timing)
+	hasCapacity = w.hasCapacity(initialWindow, maxServerWindow, now, n.cluster.config.Timing)
 	hasBacklog = (w.isSilent || w.isDraining || w.inFlight > w.earnedLimit) && n.Peer.HasBacklog(rpc.LaneBulk)
-	return hasRoom && !hasBacklog, hasBacklog
+	return hasCapacity && !hasBacklog, hasBacklog
 }
 
 func (n *Node) hasWindowRoom(now time.Duration) bool {
-	hasRoom, _ := n.getWindowState(now)
-	return hasRoom
+	hasCapacity, _ := n.getWindowState(now)
+	return hasCapacity
 }
 
 func (n *Node) hasBacklog(now time.Duration) bool {
@@ -181,7 +181,7 @@ func (p *PiecePermit) hasEnoughSlots(isReady func(*Node) bool) bool {
 	return remaining.SurvivesTwoLosses()
 }
 
-func (p *PiecePermit) reserveWindows(now time.Duration, usesOverdraft bool) {
+func (p *PiecePermit) reserveWindows(now time.Duration, usesExcessBytes bool) {
 	for slot, node := range p.nodes {
 		switch {
 		case node == nil || p.placements != nil && p.placements[slot] == 0:
@@ -189,11 +189,11 @@ func (p *PiecePermit) reserveWindows(now time.Duration, usesOverdraft bool) {
 			p.skipped.Add(protocol.Slot(slot))
 		default:
 			if node.hasWindowRoom(now) {
-				node.overdraft = 0
-			} else if usesOverdraft {
-				node.overdraft = max(node.overdraft-p.size, 0)
+				node.excessBytes = 0
+			} else if usesExcessBytes {
+				node.excessBytes = max(node.excessBytes-p.size, 0)
 			} else {
-				node.overdraft = min(node.overdraft+p.size, maxServerWindow)
+				node.excessBytes = min(node.excessBytes+p.size, maxServerWindow)
 			}
 			p.reserved[slot] = node.window.addCharge(p.size, now)
 		}

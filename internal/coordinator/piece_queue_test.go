@@ -279,7 +279,7 @@ type disconnectedClient struct{ protocol.Client }
 
 func (disconnectedClient) IsAuthorizationPending() bool { return false }
 
-func (disconnectedClient) IsDisconnected() bool { return true }
+func (disconnectedClient) IsCanceled() bool { return true }
 
 func TestPieceStopsWaitingOnceItsClientHasLeft(t *testing.T) {
 	runWithNetwork(t, protocol.SlotCount, func(t *testing.T, m *modelNetwork) {

@@ -42,8 +42,8 @@ func (w *sendWindow) getTarget(timing protocol.Timing) time.Duration {
 	return timing.Deadline/10 + min(w.baseLatency, timing.Deadline/8)
 }
 
-// hasRoom ignores the size of the next charge, since small ones would otherwise starve the others.
-func (w *sendWindow) hasRoom(initialLimit, maxLimit int64, now time.Duration, timing protocol.Timing) bool {
+// hasCapacity ignores the size of the next charge, since small ones would otherwise starve the others.
+func (w *sendWindow) hasCapacity(initialLimit, maxLimit int64, now time.Duration, timing protocol.Timing) bool {
 	// An idle path may have become slower. The calls on a silent one may be lost, and fail only much later.
 	if age := now - w.lastProgress; w.inFlight == 0 && age > w.getTarget(timing) || age > timing.Deadline {
 		*w = sendWindow{delivered: w.delivered, isSilent: w.isSilent || w.inFlight > 0, lastProgress: now, lastAcknowledgement: w.lastAcknowledgement, generation: w.generation + 1}

@@ -190,17 +190,19 @@ type MetadataRequest struct {
 	IsAmendment    bool
 	KeepsAge       bool
 	Tags           *string
-	// Annex, if not empty, follows AnnexSeparator in Info.Headers until another replaces it. A Store that cannot keep
+	// Checksum register, if not empty, follows ChecksumSeparator in Info.Headers until another replaces it. A Store that cannot keep
 	// it ignores it, so the result of ComputeHeaders must have the same information.
-	Annex string
+	ChecksumRegister string
 }
 
-// AnnexSeparator precedes MetadataRequest.Annex, which must not contain it.
-const AnnexSeparator = protocol.AnnexSeparator
+// ChecksumSeparator precedes MetadataRequest.Checksum register, which must not contain it.
+const ChecksumSeparator = protocol.ChecksumSeparator
 
-// SplitDate separates what follows the first AnnexSeparator in Info.Headers into the annex and a date. A Store may put
+// SplitDate separates what follows the first ChecksumSeparator in Info.Headers into the checksum register and a date. A Store may put
 // the date there instead of calling MetadataRequest.AdvanceDate.
-func SplitDate(suffix string) (annex string, date time.Time) { return protocol.SplitDate(suffix) }
+func SplitDate(suffix string) (checksumRegister string, date time.Time) {
+	return protocol.SplitDate(suffix)
+}
 
 // ListRequest asks for live keys in byte order.
 type ListRequest struct {

@@ -86,9 +86,9 @@ func (a *Assignment) GetFirstPredecessor(slot Slot) Predecessor {
 	return Predecessor{}
 }
 
-// IsLeftover reports whether a marker that node has with this KeyState.JoinEpoch is from a copy or from an
+// IsFromEarlierAssignment reports whether a marker that node has with this KeyState.JoinEpoch is from a copy or from an
 // earlier assignment period, and so no part of what the joining slot has acknowledged.
-func (a *Assignment) IsLeftover(slot Slot, node NodeID, joinEpoch Epoch) bool {
+func (a *Assignment) IsFromEarlierAssignment(slot Slot, node NodeID, joinEpoch Epoch) bool {
 	first := a.GetFirstPredecessor(slot)
 	return node != first.Node && joinEpoch < first.LostEpoch
 }

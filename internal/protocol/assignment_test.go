@@ -26,9 +26,9 @@ func TestChainedChangesListEveryEarlierHolder(t *testing.T) {
 	require.Equal(t, []NodeID{20, 21}, a.GetFormerHolders())
 	a.ChangeHolder(0, 22)
 	require.Equal(t, []Predecessor{{1, 0, 2}, {20, 0, 3}, {21, 0, 4}}, a.GetPredecessors())
-	require.False(t, a.IsLeftover(0, 1, 0))
-	require.True(t, a.IsLeftover(0, 20, 0))
-	require.False(t, a.IsLeftover(0, 20, 2))
+	require.False(t, a.IsFromEarlierAssignment(0, 1, 0))
+	require.True(t, a.IsFromEarlierAssignment(0, 20, 0))
+	require.False(t, a.IsFromEarlierAssignment(0, 20, 2))
 
 	a.FinishJoins(1)
 	require.Empty(t, a.GetPredecessors())
@@ -59,20 +59,20 @@ func TestMergeKeepsTheLaterAssignmentInEitherOrder(t *testing.T) {
 	}
 }
 
-func TestOnlyAFirstPredecessorThatHadCaughtUpWasAWitness(t *testing.T) {
+func TestOnlyAFirstPredecessorThatHadCaughtUpWasANonEmptyReplica(t *testing.T) {
 	a := newAssignment()
 	voter, wiped := NewFirstPartition(1, &a), (*Partition)(nil).Adopt(1, &a)
 	a.ChangeHolder(0, 20)
-	require.False(t, wiped.Adopt(1, &a).WasWitness)
+	require.False(t, wiped.Adopt(1, &a).WasNonEmpty)
 	former := voter.Adopt(1, &a)
-	require.True(t, former.Restart().WasWitness)
+	require.True(t, former.Restart().WasNonEmpty)
 
 	returned, joined := a, a
 	returned.ChangeHolder(0, 1)
-	require.True(t, former.Adopt(1, &returned).WasWitness)
+	require.True(t, former.Adopt(1, &returned).WasNonEmpty)
 	require.True(t, voter.Adopt(1, &returned).AwaitsJoin(), "the server has missed the epoch without its slot")
 	joined.FinishJoins(1)
-	require.False(t, former.Adopt(1, &joined).WasWitness)
+	require.False(t, former.Adopt(1, &joined).WasNonEmpty)
 }
 
 func TestJoinOfAnotherSlotDoesNotRestartTheJoinOfAReturnedHolder(t *testing.T) {

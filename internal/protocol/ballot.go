@@ -51,8 +51,8 @@ type Consensus struct {
 	Guarded Version
 	// Reserved belongs to no ballot. It is a field of Consensus because it too is only on a quorum, and recovery must merge it.
 	Reserved Reservation
-	// WriteFloor exceeds the versions that a settlement has found without a marker. It needs format 4.
-	WriteFloor DataTimestamp
+	// WriteWatermark exceeds the versions that a settlement has found without a marker. It needs format 4.
+	WriteWatermark DataTimestamp
 }
 
 // IsOpen reports whether a ballot is unfinished. c may be nil.
@@ -75,7 +75,7 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 	if other.Guarded.Compare(c.Guarded) > 0 {
 		merged.Guarded = other.Guarded
 	}
-	merged.WriteFloor = c.WriteFloor.Max(other.WriteFloor)
+	merged.WriteWatermark = c.WriteWatermark.Max(other.WriteWatermark)
 	if merged.Reserved.merge(&other.Reserved); merged == *c {
 		return c
 	}

@@ -76,7 +76,7 @@ func decodeClaim(outcome string) *uploadClaim {
 	return claim
 }
 
-// FindClaimedTimestamp returns the timestamp that the floors must stay below for the claim in record, the state of an
+// FindClaimedTimestamp returns the timestamp that the watermarks must stay below for the claim in record, the state of an
 // upload's record. It is zero if there is no claim, or if that is published.
 func FindClaimedTimestamp(record *State) DataTimestamp {
 	outcome, _ := SplitOutcome(record.Values[RegisterTags])

@@ -13,11 +13,11 @@ const minProbePollInterval, maxProbePollInterval = 500 * time.Microsecond, 16 * 
 // the client gave up; docs/design/client-liveness.md has the rules. No method may block, and none is called once the
 // Operation is done.
 type Client interface {
-	// IsDisconnected reports whether the change must not be made: the client is known to have stopped waiting, or its
+	// IsCanceled reports whether the change must not be made: the client is known to have stopped waiting, or its
 	// authorization is revoked or unconfirmed.
-	IsDisconnected() bool
+	IsCanceled() bool
 	// IsAuthorizationPending reports whether the confirmation of that authorization has expired or is about to, and is
-	// being renewed. A coordinator then postpones the events that may lead to IsDisconnected.
+	// being renewed. A coordinator then postpones the events that may lead to IsCanceled.
 	IsAuthorizationPending() bool
 	// PollProbe reports whether the client is known to have waited at *startTime or later, and otherwise probes it, because
 	// the network can hide a disconnection. If *startTime is 0, it first stores its own monotonic time there.
@@ -62,7 +62,7 @@ func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
 	return c.write.probe.pollClient(client)
 }
 
-// ClientChecker is an Operation that may call Client.IsDisconnected.
+// ClientChecker is an Operation that may call Client.IsCanceled.
 type ClientChecker interface {
 	// GetUncheckedClient returns the client until the check that precedes the first irrevocable step, and then nil.
 	GetUncheckedClient() Client

@@ -12,8 +12,8 @@ type committer struct {
 	// reservation is not nil while the round before the commit stores it.
 	reservation *Consensus
 	renewal     renewal
-	// hasMetWriteFloor says that a reply to that round has not counted because of meetsWriteFloor.
-	hasMetWriteFloor bool
+	// hasMetWriteWatermark says that a reply to that round has not counted because of meetsWriteWatermark.
+	hasMetWriteWatermark bool
 	// omitsCommit makes the operation succeed after that round.
 	omitsCommit bool
 	// probe follows that round. isWakeScheduled says that the TimerWake for its next poll has yet to fire.
@@ -104,7 +104,7 @@ func (c *committer) sendCommits(slots SlotSet) {
 
 // handleCommitReply takes every reply after startCommit, including late ones of the first step.
 func (c *committer) handleCommitReply(slot Slot, tag Tag, reply *Reply) {
-	replicaState, usable := c.screenReply(slot, reply)
+	replicaState, usable := c.applyReplyEpoch(slot, reply)
 	if tag == c.getRoundTag() {
 		c.recordCommitReply(slot, replicaState, usable, reply)
 	}

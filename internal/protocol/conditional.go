@@ -55,7 +55,7 @@ type ConditionalChange struct {
 	// ownRound is that of its first accept, and decisions the latest list that was chosen since, or nil.
 	ownRound  DataTimestamp
 	decisions *decisionList
-	// unrebuildable is the latest proposal of another writer whose survey has failed.
+	// unrebuildable is the latest proposal of another writer whose query has failed.
 	unrebuildable Version
 	settlement    settlement
 	fenceWait     fenceWait
@@ -245,7 +245,7 @@ func (c *ConditionalChange) prepare() {
 		c.startLanding()
 	}
 	c.ballot, c.ballotFollowsLanding = c.chooseBallot(), c.write.hasLanded()
-	prepare := &Consensus{Promise: c.ballot, WriteFloor: c.settlement.writeFloor}
+	prepare := &Consensus{Promise: c.ballot, WriteWatermark: c.settlement.writeWatermark}
 	var required *StateID
 	if c.check.DependsOnMetadata {
 		prepare.Guarded, required = c.base.ID.Version, new(c.base.ID)
@@ -441,18 +441,18 @@ func (c *ConditionalChange) adoptProposal(proposal *Proposal) {
 		finish()
 		return
 	}
-	c.surveyFragments(fragmentSurvey{version: proposal.State.ID.Version, state: &proposal.State}, func(survey *fragmentSurvey, err error) {
+	c.queryFragments(fragmentQuery{version: proposal.State.ID.Version, state: &proposal.State}, func(query *fragmentQuery, err error) {
 		r := c.resolution
 		switch mayCancel := r != nil && r.MinUptime != 0; {
 		case err == nil:
 			finish()
-		case survey.isOutdated, !mayCancel && c.unrebuildable != survey.version:
+		case query.isOutdated, !mayCancel && c.unrebuildable != query.version:
 			// The writer discards its fragments once it has lost, which only another ballot shows.
-			c.unrebuildable = survey.version
+			c.unrebuildable = query.version
 			c.backOff()
 		case !mayCancel:
 			c.write.end(err)
-		case c.promises.accepted.Accepted == r.Expired && survey.provesUnpublished(r.MinUptime) || mutation.IsDisabled("only an expired, unpublished proposal is cancelled"):
+		case c.promises.accepted.Accepted == r.Expired && query.provesUnpublished(r.MinUptime) || mutation.IsDisabled("only an expired, unpublished proposal is cancelled"):
 			c.acceptEmpty()
 		default:
 			// Every server then has the ballot that the next resolution needs as its Expired.
@@ -461,14 +461,14 @@ func (c *ConditionalChange) adoptProposal(proposal *Proposal) {
 	})
 }
 
-// surveyFragments runs a copy of template.
-func (c *ConditionalChange) surveyFragments(template fragmentSurvey, next func(*fragmentSurvey, error)) {
-	var survey *fragmentSurvey
+// queryFragments runs a copy of template.
+func (c *ConditionalChange) queryFragments(template fragmentQuery, next func(*fragmentQuery, error)) {
+	var query *fragmentQuery
 	c.startStep(func(route Route) Operation {
-		survey = new(template)
-		survey.Route, survey.replaced, survey.base = route, c.write.replaced, c.base.ID.Version
-		return survey
-	}, func(err error) { next(survey, err) })
+		query = new(template)
+		query.Route, query.replaced, query.base = route, c.write.replaced, c.base.ID.Version
+		return query
+	}, func(err error) { next(query, err) })
 }
 
 func (c *ConditionalChange) commitOther(state *State, next func(error)) {

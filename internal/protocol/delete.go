@@ -34,7 +34,7 @@ func (d *Delete) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		d.handleCommitReply(slot, tag, reply)
 		return
 	}
-	if replicaState, usable := d.screenReply(slot, reply); usable {
+	if replicaState, usable := d.applyReplyEpoch(slot, reply); usable {
 		d.recordVote(slot, replicaState, reply)
 		d.recordHeaderTime(reply)
 	}

@@ -31,8 +31,8 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	} {
 		input = binary.LittleEndian.AppendUint64(input, word)
 	}
-	if annex := id.Metadata[RegisterAnnex]; id.hasAnnex() {
-		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, annex.metadataNanos), annex.writer)
+	if checksumRegister := id.Metadata[RegisterChecksum]; id.hasChecksumRegister() {
+		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, checksumRegister.metadataNanos), checksumRegister.writer)
 	}
 	if id.hasDate() {
 		input = binary.LittleEndian.AppendUint64(input, id.Metadata[RegisterDate].metadataNanos)

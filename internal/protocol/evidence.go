@@ -13,8 +13,8 @@ type evidence struct {
 	suspects SlotSet
 	// confirmed merges what the coordinator and all servers know to be confirmed.
 	confirmed StateID
-	// writeFloor is the highest Consensus.WriteFloor in any reply.
-	writeFloor DataTimestamp
+	// writeWatermark is the highest Consensus.WriteWatermark in any reply.
+	writeWatermark DataTimestamp
 	// fences holds those of all reported markers and confirmed states.
 	fences []fence
 
@@ -44,7 +44,7 @@ func (e *evidence) recordReply(slot Slot, replicaState ReplicaState, reply *Repl
 	e.latest[slot], e.latestHeld[slot] = reply.State.ID, reply.Held
 	e.confirmed.Merge(&reply.Confirmed)
 	if reply.Consensus != nil {
-		e.writeFloor = e.writeFloor.Max(reply.Consensus.WriteFloor)
+		e.writeWatermark = e.writeWatermark.Max(reply.Consensus.WriteWatermark)
 	}
 	e.recordFence(&reply.State.ID)
 	e.recordFence(&reply.Confirmed)

@@ -76,7 +76,7 @@ func (f fence) refusesVersion(id *StateID) bool {
 // header timestamp, such as that of a retried completion. A tombstone has only inherited its header timestamp.
 func (f fence) refusesState(state *State) bool {
 	id := &state.ID
-	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasAnnex() && (!id.hasDate() || id.hasRetryDate()) &&
+	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasChecksumRegister() && (!id.hasDate() || id.hasRetryDate()) &&
 		(!state.IsLive() || id.GetLatestTime().Compare(f.cutoff) < 0)
 }
 
@@ -113,8 +113,8 @@ func (e *evidence) isFenced(state *State) bool {
 }
 
 // isUndecidable reports whether the version of state has CommitQuorum holders only together with newer markers, which may have
-// replaced either its markers or fences against it. floor is a result of findFloor. If that is nil or newer, the replies can omit every fence.
-func (e *evidence) isUndecidable(state, floor *State) bool {
+// replaced either its markers or fences against it. watermark is a result of findWatermark. If that is nil or newer, the replies can omit every fence.
+func (e *evidence) isUndecidable(state, watermark *State) bool {
 	id := StateID{Version: state.ID.Version}
 	if e.confirmed.Covers(&id) || !e.mayBeFenced(id.Version) || !e.isCommitted(&id) {
 		return false
@@ -122,7 +122,7 @@ func (e *evidence) isUndecidable(state, floor *State) bool {
 	if e.isFenced(state) {
 		return !mutation.IsDisabled("newer markers commit no fenced version")
 	}
-	return (floor == nil || floor.ID.Version.Compare(id.Version) > 0) && !mutation.IsDisabled("newer markers may have replaced every reachable fence")
+	return (watermark == nil || watermark.ID.Version.Compare(id.Version) > 0) && !mutation.IsDisabled("newer markers may have replaced every reachable fence")
 }
 
 // mayBeFenced is isFenced for replies that can omit a fence, as those of a listing omit confirmed tombstones.

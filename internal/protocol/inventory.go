@@ -68,10 +68,10 @@ func (f *KeyInventory) AddSource(node NodeID, entry *ScanEntry) {
 }
 
 // AddHolder counts the fragments and the marker of the holder of slot, which is not ReplicaJoining.
-func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed, markerFloor DataTimestamp, entry *ScanEntry) {
+func (f *KeyInventory) AddHolder(node NodeID, slot Slot, replicaState ReplicaState, reclaimed, markerWatermark DataTimestamp, entry *ScanEntry) {
 	f.AddSource(node, entry)
 	f.entries[slot] = entry
-	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Consensus: entry.Consensus, Reclaimed: reclaimed, MarkerFloor: markerFloor})
+	f.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: entry.State, Confirmed: entry.Confirmed, Consensus: entry.Consensus, Reclaimed: reclaimed, MarkerWatermark: markerWatermark})
 }
 
 // GetReplied returns the slots of AddHolder.
@@ -87,17 +87,17 @@ func (f *KeyInventory) GetEntry(slot Slot) *ScanEntry { return f.entries[slot] }
 func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 	f.Target = State{}
 	proposers := f.voters
-	if !f.hasQuorum(false) && f.hasQuorum(true) && !mutation.IsDisabled("witnesses propose a target if there are too few voters") {
-		proposers = f.witnesses
+	if !f.hasQuorum(false) && f.hasQuorum(true) && !mutation.IsDisabled("non-empty replicas propose a target if there are too few voters") {
+		proposers = f.nonEmptyReplicas
 	}
-	floor := f.findFloor(RegisterHeaders, true)
+	watermark := f.findWatermark(RegisterHeaders, true)
 	var undecidable StateID
 	for slot := range proposers.All() {
 		state := &f.entries[slot].State
-		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.mustNotSpread(state.ID.Version, floor) {
+		if f.Target.ID.Covers(&state.ID) || f.mayBeReclaimed(state.ID.Version) || f.mustNotSpread(state.ID.Version, watermark) {
 			continue
 		}
-		if f.isUndecidable(state, floor) {
+		if f.isUndecidable(state, watermark) {
 			undecidable.Merge(&StateID{Version: state.ID.Version})
 			continue
 		}
@@ -299,14 +299,14 @@ func (f *KeyInventory) MayForget(slot Slot, state *State) bool {
 }
 
 // IsDecided reports whether version, or a newer one, is confirmed, and nothing that the 14 voters have can still make
-// an absent key live below createFloor.
-func (f *KeyInventory) IsDecided(version Version, createFloor DataTimestamp) bool {
+// an absent key live below createWatermark.
+func (f *KeyInventory) IsDecided(version Version, createWatermark DataTimestamp) bool {
 	if f.voters != AllSlots || f.confirmed.Version.Compare(version) < 0 {
 		return false
 	}
 	isLive := f.Target.IsLive() && f.IsTargetCommitted()
 	return !slices.ContainsFunc(f.entries[:], func(entry *ScanEntry) bool {
-		if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Timestamp.Compare(createFloor) <= 0 {
+		if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Timestamp.Compare(createWatermark) <= 0 {
 			return true
 		}
 		return !isLive && (len(entry.Inventory) > 0 || entry.State.ID.Version.Compare(f.confirmed.Version) > 0)

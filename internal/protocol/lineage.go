@@ -4,7 +4,7 @@ import "ecstore/internal/base/mutation"
 
 // The lineage of a conditional version consists of its base, the base of that, and so on back to an unconditional version or a
 // create. Each has the rank of its base plus 1. It also has the timestamp of its base, unless a settlement has moved it up
-// to a write floor. From format 4 a conditional version records the timestamp that it would have without those moves.
+// to a write watermark. From format 4 a conditional version records the timestamp that it would have without those moves.
 
 // lineageFlag marks the writer of the date's timestamp, which breaks no ties, as the first timestamp of the lineage.
 const lineageFlag = 1 << 63
@@ -28,12 +28,12 @@ func (id *StateID) hasPassed(version Version) bool {
 }
 
 // buildSuccessorID returns the ID of the own proposal, without its header timestamp. It sorts directly after the base,
-// unless it must pass a settled version, or is a create that must pass the create floor.
+// unless it must pass a settled version, or is a create that must pass the create watermark.
 func (c *ConditionalChange) buildSuccessorID() StateID {
 	ownID := c.write.options.Version
 	version, unmoved := c.base.ID.Version.buildSuccessor(ownID), c.base.ID.getUnmovedVersion().buildSuccessor(ownID)
-	if floor := c.promises.createFloor; !c.base.IsLive() && version.Timestamp.Compare(floor) <= 0 {
-		version.Timestamp, version.Rank = DataTimestamp{floor.dataNanos + 1}, 1
+	if watermark := c.promises.createWatermark; !c.base.IsLive() && version.Timestamp.Compare(watermark) <= 0 {
+		version.Timestamp, version.Rank = DataTimestamp{watermark.dataNanos + 1}, 1
 		unmoved = version
 	}
 	if mutation.IsDisabled("a successor sorts directly after its base") {

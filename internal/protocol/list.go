@@ -73,7 +73,7 @@ func (l *ListRound) screenException(node NodeID, exception *ListException) Repli
 		l.views[exception.Partition] = view
 	}
 	reply := Reply{Status: exception.Status, Epoch: exception.Epoch, ReplicaState: exception.ReplicaState, Assignment: exception.Assignment}
-	if replicaState, usable := view.screenReply(slot, &reply); usable {
+	if replicaState, usable := view.applyReplyEpoch(slot, &reply); usable {
 		return replicaState
 	}
 	return ReplicaJoining
@@ -96,13 +96,13 @@ func (l *ListRound) visitServers(partition PartitionID, visit func(Slot, Replica
 
 // hasQuorum reports whether the servers of partition that match are a quorum of Current.
 func (l *ListRound) hasQuorum(partition PartitionID, exhausted bool, matches func(*scannedServer) bool) bool {
-	var voters, witnesses SlotSet
+	var voters, nonEmptyReplicas SlotSet
 	l.visitServers(partition, func(slot Slot, replicaState ReplicaState, server *scannedServer) {
 		if matches(server) {
-			replicaState.countVote(slot, &voters, &witnesses)
+			replicaState.countVote(slot, &voters, &nonEmptyReplicas)
 		}
 	})
-	return HasCurrentQuorum(voters, witnesses, exhausted)
+	return HasCurrentQuorum(voters, nonEmptyReplicas, exhausted)
 }
 
 // hasAllQuorums reports whether hasQuorum holds for every partition.
@@ -210,10 +210,10 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *ListEntry, isDecid
 			known.recordReply(slot, max(replicaState, entry.Abstention), &Reply{State: State{ID: entry.ID}, Confirmed: entry.Confirmed})
 		}
 	})
-	floors := known.findFloors(exhausted)
+	watermarks := known.findWatermarks(exhausted)
 	for _, entry := range entries {
-		isAboveEntry := func(floor *State) bool { return floor == nil || !entry.ID.Covers(&floor.ID) }
-		if entry == nil || slices.ContainsFunc(floors[:], isAboveEntry) || !known.isCommitted(&entry.ID) || known.mayBeFenced(entry.ID.Version) {
+		isAboveEntry := func(watermark *State) bool { return watermark == nil || !entry.ID.Covers(&watermark.ID) }
+		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.isCommitted(&entry.ID) || known.mayBeFenced(entry.ID.Version) {
 			continue
 		}
 		if !entry.IsLive {

@@ -70,8 +70,8 @@ func TestListRoundMerge(t *testing.T) {
 			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
 			expected: map[string]int64{"k": 11},
 		},
-		"lagging voters do not hide an annex": {
-			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterAnnex: 10}}}}, {count: 2, records: older}},
+		"lagging voters do not hide a checksum register": {
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterChecksum: 10}}}}, {count: 2, records: older}},
 			expected: map[string]int64{"k": 11},
 		},
 		"a confirmed tombstone outvotes lagging voters": {

@@ -184,12 +184,12 @@ type Reply struct {
 	Confirmed    StateID
 	ReplicaState ReplicaState
 	// Reclaimed is the highest timestamp of a reclaimed tombstone in the partition. In the reply to a land, or
-	// to a read without Describe, it is at least Floors.Write, and in that to a ballot at least Floors.Reclaim.
+	// to a read without Describe, it is at least Watermarks.Write, and in that to a ballot at least Watermarks.Reclaim.
 	Reclaimed DataTimestamp
-	// MarkerFloor (Read with Describe) is Partition.MarkerFloor if the server has no marker. KeyState.Report copies it
-	// from markerFloor.
-	MarkerFloor DataTimestamp
-	markerFloor *DataTimestamp
+	// MarkerWatermark (Read with Describe) is Partition.MarkerWatermark if the server has no marker. KeyState.Report copies it
+	// from markerWatermark.
+	MarkerWatermark DataTimestamp
+	markerWatermark *DataTimestamp
 	// WallNanos is the server's wall clock if the request had NeedsWallClock, and otherwise 0.
 	WallNanos uint64
 	// Held is the set of indexes of the durable version that the server holds. Only the reply to a
@@ -216,8 +216,8 @@ type Reply struct {
 	// IsReservationExpired says that Consensus has a reserved version, and that the deadline of every PUT and DELETE
 	// whose reservation has reached the server has passed. It needs format 4.
 	IsReservationExpired bool
-	// CreateFloor (Ballot) is Floors.Create.
-	CreateFloor DataTimestamp
+	// CreateWatermark (Ballot) is Watermarks.Create.
+	CreateWatermark DataTimestamp
 	// UnfinishedAge (Ballot) is the age of the oldest fragment of another write that may be in progress, or 0 if there is none.
 	UnfinishedAge time.Duration
 

@@ -82,7 +82,7 @@ func (r *Request) needsUnfinished() bool {
 func (v *votes) recordHeaderTime(reply *Reply) {
 	if v.highest = v.highest.Max(reply.State.ID.GetLatestTime()); reply.Consensus != nil {
 		// The round bounds the date of a conditional write in progress.
-		v.highest = v.highest.Max(reply.Consensus.Promise.Round).Max(reply.Consensus.WriteFloor)
+		v.highest = v.highest.Max(reply.Consensus.Promise.Round).Max(reply.Consensus.WriteWatermark)
 	}
 }
 

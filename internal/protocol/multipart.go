@@ -236,15 +236,15 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	return options, c.prepareRetry(a, now.WallNanos)
 }
 
-// isSuperseded reports whether a Write has failed with err, and sent no commit, because of newer versions or floors.
+// isSuperseded reports whether a Write has failed with err, and sent no commit, because of newer versions or watermarks.
 func isSuperseded(err error) bool {
-	return errors.Is(err, ErrSuperseded) || errors.Is(err, errBelowFloor) || errors.Is(err, errSettled)
+	return errors.Is(err, ErrSuperseded) || errors.Is(err, errBelowWatermark) || errors.Is(err, errSettled)
 }
 
 // checkSuperseded follows a Write whose err isSuperseded. The position was above the current state during the first attempt, so the
 // version takes effect just before a newer one, unless that is the successor of an older one.
 func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
-	isBelowFloor := errors.Is(err, errBelowFloor)
+	isBelowWatermark := errors.Is(err, errBelowWatermark)
 	switch current, readErr := c.readUnpublished(); {
 	case readErr != nil:
 		return readErr
@@ -252,7 +252,7 @@ func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 		// A resolution may have found the newer version absent, and removed the attempt.
 	case current.ID.hasPassed(a.target.getVersion()) && !mutation.IsDisabled("a retry does not take effect before a version that has passed it"):
 		return errSettled
-	case current.ID.Version.Compare(a.target.getVersion()) > 0 && (current.ID.Version.Rank == 0 || !isBelowFloor):
+	case current.ID.Version.Compare(a.target.getVersion()) > 0 && (current.ID.Version.Rank == 0 || !isBelowWatermark):
 		return nil
 	case errors.Is(err, errStaleClaim):
 		return err
@@ -265,8 +265,8 @@ func (c *Completion) checkSuperseded(a *completionAttempt, err error) error {
 func (c *Completion) restoreFragments() error {
 	published := c.published
 	version := published.ID.Version
-	survey, err := surveyVersion(c.Executor, c.Key, versionSurvey{version: version, stopsWhenSafe: true})
-	if err != nil || survey.isSafe() || mutation.IsDisabled("a completion succeeds only with the fragments of its version") {
+	query, err := queryVersion(c.Executor, c.Key, versionQuery{version: version, stopsWhenSafe: true})
+	if err != nil || query.isSafe() || mutation.IsDisabled("a completion succeeds only with the fragments of its version") {
 		return err
 	}
 	err = c.writeParts(version.ID, func(options WriteOptions) (WriteOptions, error) {

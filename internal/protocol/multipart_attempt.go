@@ -14,8 +14,8 @@ var errRestart = errors.New("the attempt must be repeated")
 // errStaleClaim fails an attempt because the target of its claim can no longer be published.
 var errStaleClaim = errors.New("the claim is outdated")
 
-// errBelowFloor fails a Write whose Position a create may have passed.
-var errBelowFloor = fmt.Errorf("the position is below the partition's write floor: %w", errStaleClaim)
+// errBelowWatermark fails a Write whose Position a create may have passed.
+var errBelowWatermark = fmt.Errorf("the position is below the partition's write watermark: %w", errStaleClaim)
 
 // claimConflict ends an attempt that has met a claim which it cannot use.
 type claimConflict struct{ claim *uploadClaim }
@@ -136,10 +136,10 @@ func (w *Write) commitPosition(isExhausted bool) {
 		w.onMarker = func() { w.options.attempt.mayTakeEffect = true }
 		w.publishVersion(w.buildClaimedState(version))
 	case !isExhausted:
-	case w.unreclaimed&w.voters != 0, w.includesIntactDisk(w.unreclaimed) && !mutation.IsDisabled("servers that do not vote yet show the write floor"):
+	case w.unreclaimed&w.voters != 0, w.includesIntactDisk(w.unreclaimed) && !mutation.IsDisabled("servers that do not vote yet show the write watermark"):
 		w.end(ErrSuperseded)
 	default:
-		w.end(errBelowFloor)
+		w.end(errBelowWatermark)
 	}
 }
 
@@ -171,5 +171,5 @@ func (v *votes) excludesLaterTombstone(version Version, unreclaimed SlotSet) boo
 
 // includesIntactDisk reports whether one of slots has replied, and has lost no data.
 func (v *votes) includesIntactDisk(slots SlotSet) bool {
-	return slots&v.voters != 0 || (slots&v.witnesses).Count() > MaxStaleServers
+	return slots&v.voters != 0 || (slots&v.nonEmptyReplicas).Count() > MaxStaleServers
 }

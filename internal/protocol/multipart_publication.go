@@ -70,14 +70,14 @@ func (r *UploadRecord) checkFragments(claim *uploadClaim) error {
 	if err != nil || !current.ID.Version.ID.hasSameSuffix(claim.Version) || mutation.IsDisabled("the parts stay while their object lacks fragments") {
 		return err
 	}
-	survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: current.ID.Version, stopsWhenSafe: true})
-	if err == nil && !survey.isSafe() {
+	query, err := queryVersion(r.Executor, r.Key, versionQuery{version: current.ID.Version, stopsWhenSafe: true})
+	if err == nil && !query.isSafe() {
 		return ErrClaimed
 	}
 	return err
 }
 
-// ResolveInterruptedClaim ends the claim of completions that no client repeats, so that the floors may pass it. The upload
+// ResolveInterruptedClaim ends the claim of completions that no client repeats, so that the watermarks may pass it. The upload
 // is then open, or its record shows the publication. It returns ErrNotFound if the upload has ended.
 func (r *UploadRecord) ResolveInterruptedClaim() error {
 	claim, err := r.readClaim()
@@ -85,7 +85,7 @@ func (r *UploadRecord) ResolveInterruptedClaim() error {
 		return err
 	}
 	if err = r.resolveClaim(claim); err == ErrSuperseded && !claim.IsConditional {
-		err = r.checkWriteFloor(claim)
+		err = r.checkWriteWatermark(claim)
 	}
 	if err != errPublished && err != errReplaced {
 		return err
@@ -93,13 +93,13 @@ func (r *UploadRecord) ResolveInterruptedClaim() error {
 	return r.recordPublication(func(current *uploadClaim) bool { return current.claimTarget == claim.claimTarget })
 }
 
-// checkWriteFloor follows ErrSuperseded for an unconditional claim. It returns errReplaced if the write floor is below the
+// checkWriteWatermark follows ErrSuperseded for an unconditional claim. It returns errReplaced if the write watermark is below the
 // claim, because a committed version that is no create has then passed it.
-func (r *UploadRecord) checkWriteFloor(claim *uploadClaim) error {
-	survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: claim.getVersion(), readsWriteFloor: true})
+func (r *UploadRecord) checkWriteWatermark(claim *uploadClaim) error {
+	query, err := queryVersion(r.Executor, r.Key, versionQuery{version: claim.getVersion(), readsWriteWatermark: true})
 	if err != nil {
 		return err
-	} else if survey.isAboveWriteFloor || mutation.IsDisabled("a claim below the write floor does not count as published") {
+	} else if query.isAboveWriteWatermark || mutation.IsDisabled("a claim below the write watermark does not count as published") {
 		return errReplaced
 	}
 	return ErrSuperseded

@@ -222,7 +222,7 @@ func (r *UploadRecord) checkCurrentState(claim *uploadClaim) error {
 func (r *UploadRecord) resolvePosition(claim *uploadClaim) error {
 	timing, stopwatch := r.Executor.GetTiming(), r.Executor.StartStopwatch()
 	for {
-		survey, err := surveyVersion(r.Executor, r.Key, versionSurvey{version: claim.getVersion()})
+		query, err := queryVersion(r.Executor, r.Key, versionQuery{version: claim.getVersion()})
 		if err != nil {
 			return err
 		}
@@ -233,9 +233,9 @@ func (r *UploadRecord) resolvePosition(claim *uploadClaim) error {
 		switch elapsed, _ := stopwatch(); {
 		case err != nil:
 			return err
-		case claim.isPassedBy(read.Result()), survey.provesAbandoned(2 * timing.GetDeadlineWait()), mutation.IsDisabled("only a version that no slot has is abandoned"):
+		case claim.isPassedBy(read.Result()), query.provesAbandoned(2 * timing.GetDeadlineWait()), mutation.IsDisabled("only a version that no slot has is abandoned"):
 			return nil
-		case survey.unaware != AllSlots || elapsed >= 2*timing.Deadline:
+		case query.unaware != AllSlots || elapsed >= 2*timing.Deadline:
 			return ErrClaimed
 		}
 		r.Executor.Sleep(maxClaimPollInterval)

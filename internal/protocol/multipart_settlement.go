@@ -57,7 +57,7 @@ func (c *ConditionalChange) isPublicationExposed() bool {
 	return c.base.IsLive() && version.ID.hasSameSuffix(*c.resolution.published) && c.settlement.reserved.Version.Compare(version) > 0
 }
 
-// finishConfirmation follows a prepare without a pending proposal. The published version keeps its position, so only the write floor protects it.
+// finishConfirmation follows a prepare without a pending proposal. The published version keeps its position, so only the write watermark protects it.
 func (c *ConditionalChange) finishConfirmation() {
 	if !c.write.origin.UsesFormat4 {
 		c.accept(nil, c.commitFence)

@@ -137,9 +137,9 @@ func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
 	return !e.replaced.Contains(slot) && e.Sender.Send(slot, tag, &e.request)
 }
 
-// screenReply adopts a newer epoch from reply, and returns how much the reply counts. Evidence from
+// applyReplyEpoch adopts a newer epoch from reply, and returns how much the reply counts. Evidence from
 // changed slots must be discarded afterwards, because a write in the new epoch can miss them.
-func (e *exchange) screenReply(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
+func (e *exchange) applyReplyEpoch(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
 	if next := reply.Assignment; next != nil && next.Epoch > e.Assignment.Epoch {
 		for s := range Slot(SlotCount) {
 			// A joining slot may have left and come back to the same server in between.
@@ -160,7 +160,7 @@ func (e *exchange) screenReply(slot Slot, reply *Reply) (replicaState ReplicaSta
 	return replicaState, reply.Status == StatusOK && !e.replaced.Contains(slot)
 }
 
-// reroute follows screenReply, and returns the slots that have changed their server. Nothing that was
+// reroute follows applyReplyEpoch, and returns the slots that have changed their server. Nothing that was
 // sent to them is answered, and they are as new to the Operation.
 func (e *exchange) reroute() (changed SlotSet) {
 	if changed, e.changed = e.changed, 0; changed == 0 {

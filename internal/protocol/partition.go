@@ -23,13 +23,13 @@ type Partition struct {
 	// ReclaimedSequence is the least cursor that has seen every tombstone that is gone from the
 	// server's change feed.
 	ReclaimedSequence uint64
-	Floors            Floors
-	// MarkerFloor says that this disk has a marker of every key whose current version is live and not above it, unless
+	Watermarks        Watermarks
+	// MarkerWatermark says that this disk has a marker of every key whose current version is live and not above it, unless
 	// the server counts as empty on that key. No server learns it from another.
-	MarkerFloor DataTimestamp
-	// WasWitness says that the server is the first predecessor of Slot, and that this disk had caught up
+	MarkerWatermark DataTimestamp
+	// WasNonEmpty says that the server is the first predecessor of Slot, and that this disk had caught up
 	// before it lost the slot.
-	WasWitness bool
+	WasNonEmpty bool
 	// HasRejoined adds that the server has since got the slot back, and then counted as empty on no key. An
 	// abstention from its later catch-up takes nothing from what it had acknowledged.
 	HasRejoined bool
@@ -81,11 +81,11 @@ func (p *Partition) BeginReply(reply *Reply, request *Request, status Status, no
 	reply.unlisted = p.Unlisted
 	switch {
 	case request.Kind == RequestBallot:
-		reply.Reclaimed, reply.CreateFloor = p.Reclaimed.Max(p.Floors.Reclaim), p.Floors.Create
+		reply.Reclaimed, reply.CreateWatermark = p.Reclaimed.Max(p.Watermarks.Reclaim), p.Watermarks.Create
 	case request.Kind == RequestLand, request.Kind == RequestRead && !request.Describe:
-		reply.Reclaimed = p.Reclaimed.Max(p.Floors.Write)
+		reply.Reclaimed = p.Reclaimed.Max(p.Watermarks.Write)
 	case request.Kind == RequestRead:
-		reply.markerFloor = &p.MarkerFloor
+		reply.markerWatermark = &p.MarkerWatermark
 	}
 	if request.Epoch < p.Assignment.Epoch {
 		reply.Assignment = &p.Assignment
@@ -134,9 +134,9 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 	keepsSlot := isHolder && previous.IsHolder && slot == previous.Slot
 	adopted := previous
 	adopted.Assignment, adopted.IsHolder = assignment, isHolder
-	adopted.WasWitness = (previous.WasWitness || previous.IsHolder && previous.ReplicaState <= ReplicaStale) &&
+	adopted.WasNonEmpty = (previous.WasNonEmpty || previous.IsHolder && previous.ReplicaState <= ReplicaStale) &&
 		assignment.GetFirstPredecessor(previous.Slot).Node == self
-	adopted.HasRejoined = previous.HasRejoined && adopted.WasWitness
+	adopted.HasRejoined = previous.HasRejoined && adopted.WasNonEmpty
 	switch {
 	case !isHolder:
 		// Slot keeps naming the slot that the server has lost.
@@ -150,21 +150,21 @@ func (p *Partition) Adopt(self NodeID, next *Assignment) *Partition {
 		adopted.IgnoresCursors = !mutation.IsDisabled("cursors do not span a gap in the epochs")
 	}
 	if adopted.ReplicaState > ReplicaStale {
-		adopted.MarkerFloor = DataTimestamp{}
+		adopted.MarkerWatermark = DataTimestamp{}
 	}
 	return &adopted
 }
 
-// BecomeWitness returns the view of an empty server that is to count as stale.
-func (p *Partition) BecomeWitness() *Partition {
-	witness := *p
-	witness.ReplicaState, witness.IgnoresCursors = ReplicaStale, true
-	return &witness
+// BecomeNonEmptyReplica returns the view of an empty server that is to count as stale.
+func (p *Partition) BecomeNonEmptyReplica() *Partition {
+	nonEmptyReplica := *p
+	nonEmptyReplica.ReplicaState, nonEmptyReplica.IgnoresCursors = ReplicaStale, true
+	return &nonEmptyReplica
 }
 
-// CanRaiseMarkerFloor reports whether MarkerFloor is below both timestamp and its next value.
-func (p *Partition) CanRaiseMarkerFloor(timestamp DataTimestamp) bool {
-	return p.IsVoter() && p.MarkerFloor.Compare(timestamp) < 0 && p.MarkerFloor.Compare(p.Floors.Reclaim) < 0
+// CanRaiseMarkerWatermark reports whether MarkerWatermark is below both timestamp and its next value.
+func (p *Partition) CanRaiseMarkerWatermark(timestamp DataTimestamp) bool {
+	return p.IsVoter() && p.MarkerWatermark.Compare(timestamp) < 0 && p.MarkerWatermark.Compare(p.Watermarks.Reclaim) < 0
 }
 
 // GetJoinEpoch returns the KeyState.JoinEpoch of a state that the server stores now.

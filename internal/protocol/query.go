@@ -32,7 +32,7 @@ func (q *querier) sendQueries(slots SlotSet) {
 	}
 }
 
-// finishQuery follows screenReply, and returns the slots that have changed their server.
+// finishQuery follows applyReplyEpoch, and returns the slots that have changed their server.
 func (q *querier) finishQuery(slot Slot, reply *Reply) (changed SlotSet) {
 	q.recordClock(slot, reply)
 	q.answered.Add(slot)

@@ -35,7 +35,7 @@ func TestSurvivesLossesMatchesBruteForce(t *testing.T) {
 	})
 }
 
-func TestFloorIsOldestStateWithVotes(t *testing.T) {
+func TestWatermarkIsOldestStateWithVotes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var v votes
 		states := rapid.SliceOfN(stateGenerator, SlotCount-5, SlotCount).Draw(t, "states")
@@ -45,7 +45,7 @@ func TestFloorIsOldestStateWithVotes(t *testing.T) {
 			v.recordVote(Slot(slot), replicaStates[slot], &Reply{State: state})
 		}
 		exhausted := rapid.Bool().Draw(t, "exhausted")
-		floor := v.findFloor(RegisterTags, exhausted)
+		watermark := v.findWatermark(RegisterTags, exhausted)
 		for _, candidate := range states {
 			voterCount, diskCount := 0, 0
 			for slot, state := range states {
@@ -55,7 +55,7 @@ func TestFloorIsOldestStateWithVotes(t *testing.T) {
 					}
 				}
 			}
-			isCurrent := floor != nil && candidate.ID.compareRegister(&floor.ID, RegisterTags) >= 0
+			isCurrent := watermark != nil && candidate.ID.compareRegister(&watermark.ID, RegisterTags) >= 0
 			require.Equal(t, voterCount >= 5 || exhausted && diskCount >= 10, isCurrent)
 		}
 	})

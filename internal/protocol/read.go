@@ -159,7 +159,7 @@ func (r *Read) HandleReply(source Slot, tag Tag, reply *Reply) {
 
 func (r *Read) receiveReply(source Slot, tag Tag, reply *Reply) {
 	nodes := r.Assignment.Nodes
-	replicaState, _ := r.screenReply(source, reply)
+	replicaState, _ := r.applyReplyEpoch(source, reply)
 	if reply.Assignment != nil {
 		if former := r.followEpoch(&nodes, source); former != source {
 			source, tag = former, tagFirst

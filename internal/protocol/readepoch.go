@@ -19,7 +19,7 @@ func (r *Read) bindFormerHolders() {
 	}
 }
 
-// followEpoch follows screenReply. Each slot whose holder is no longer the one in previous loses its vote and
+// followEpoch follows applyReplyEpoch. Each slot whose holder is no longer the one in previous loses its vote and
 // is asked anew. What that server has said about its fragments passes to its source as a former holder.
 // The result is the source that now stands for the server of replying.
 func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {

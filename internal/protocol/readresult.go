@@ -19,11 +19,11 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 	if !r.hasQuorum(isExhausted) {
 		return targets, false
 	}
-	floors := r.findFloors(isExhausted)
+	watermarks := r.findWatermarks(isExhausted)
 	for i := range r.candidates {
 		c := &r.candidates[i]
 		version := c.described.ID.Version
-		if c.describers == 0 || version.Compare(floors[0].ID.Version) < 0 {
+		if c.describers == 0 || version.Compare(watermarks[0].ID.Version) < 0 {
 			continue
 		}
 		if r.mayBeReclaimed(version) && (c.described.IsLive() || !mutation.IsDisabled("a read does not write back a tombstone that may be reclaimed")) {
@@ -32,7 +32,7 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 			}
 			continue
 		}
-		t := target{candidate: c, state: r.assembleState(version, &floors, &c.described)}
+		t := target{candidate: c, state: r.assembleState(version, &watermarks, &c.described)}
 		if r.isFenced(&t.state) && !mutation.IsDisabled("a read returns no fenced version") {
 			continue
 		}
@@ -48,7 +48,7 @@ func (r *Read) decideResult(targets []target, result *State) (_ []target, isDeci
 			*result = t.state
 			return targets, true
 		}
-		if t.isCommitted || !r.mustNotSpread(version, floors[0]) {
+		if t.isCommitted || !r.mustNotSpread(version, watermarks[0]) {
 			targets = append(targets, t)
 		}
 	}

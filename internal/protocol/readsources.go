@@ -133,8 +133,8 @@ func (s *sourceTable) findFormerHolder(node NodeID) (source Slot, isFound bool) 
 
 // addFormerHolder gives node a source, in no state yet. The table has room for as many as the budget can ask.
 func (s *sourceTable) addFormerHolder(node NodeID) (source Slot, isNew bool) {
-	source, hasRoom := s.findFormerHolder(0)
-	if !hasRoom || slices.Contains(s.formerHolders[:], node) {
+	source, hasCapacity := s.findFormerHolder(0)
+	if !hasCapacity || slices.Contains(s.formerHolders[:], node) {
 		return 0, false
 	}
 	s.formerHolders[source-SlotCount] = node

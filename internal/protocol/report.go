@@ -18,7 +18,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		if k.reportConsensus(request, reply); request.NeedsWallClock && request.Kind <= RequestLand {
 			k.reportReservation(reply)
 		}
-		k.reportWriteFloor(request, reply)
+		k.reportWriteWatermark(request, reply)
 	}
 	if request.Kind == RequestRead {
 		// A read verifies each chunk, and concludes from Held only where to fetch.
@@ -35,8 +35,8 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 		return
 	}
 	reply.State, reply.IsRecent = k.State, k.hasRecentCommit(reply.Clock)
-	if k.State.Marker == nil && reply.markerFloor != nil {
-		reply.MarkerFloor = *reply.markerFloor
+	if k.State.Marker == nil && reply.markerWatermark != nil {
+		reply.MarkerWatermark = *reply.markerWatermark
 	}
 	reply.State.replaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {

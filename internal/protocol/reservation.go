@@ -71,13 +71,13 @@ func (k *KeyState) reportReservation(reply *Reply) {
 	}
 }
 
-// choosePosition returns a position above highest and above every reserved version, and above the write floor with
+// choosePosition returns a position above highest and above every reserved version, and above the write watermark with
 // which a concurrent settlement would pass that. It requires hasTime.
 func (c *changeClock) choosePosition(highest DataTimestamp) VersionPosition {
 	if reserved := c.reserved.Write.Version; !reserved.IsZero() && !mutation.IsDisabled("a version exceeds the reserved ones") {
 		highest = highest.Max(reserved.Timestamp)
-		if !mutation.IsDisabled("a version exceeds the write floor of a concurrent settlement") {
-			highest = highest.Max(getWriteFloor(reserved))
+		if !mutation.IsDisabled("a version exceeds the write watermark of a concurrent settlement") {
+			highest = highest.Max(getWriteWatermark(reserved))
 		}
 	}
 	return VersionPosition{highest.advance(c.getTime()), c.getTime()}
@@ -147,8 +147,8 @@ func (c *committer) sendReservations(slots SlotSet) {
 }
 
 func (c *committer) recordReservationReply(slot Slot, isStored bool, reply *Reply) {
-	if isStored && c.meetsWriteFloor(reply) {
-		c.hasMetWriteFloor = true
+	if isStored && c.meetsWriteWatermark(reply) {
+		c.hasMetWriteWatermark = true
 	} else if isStored {
 		c.holders.Add(slot)
 	} else if c.claimResend(slot, reply) {
@@ -162,7 +162,7 @@ func (c *committer) advanceReservation() {
 		requiredCount--
 	}
 	switch {
-	case (c.holders|c.commitPending).Count() < requiredCount && c.hasMetWriteFloor:
+	case (c.holders|c.commitPending).Count() < requiredCount && c.hasMetWriteWatermark:
 		c.end(errSettled)
 	case (c.holders | c.commitPending).Count() < requiredCount:
 		c.end(ErrUncommitted)

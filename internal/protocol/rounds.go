@@ -51,10 +51,10 @@ func (b *broadcast) sendTo(slots SlotSet) {
 	}
 }
 
-// receiveReply is screenReply that repeats a request which the server's clock has refused.
+// receiveReply is applyReplyEpoch that repeats a request which the server's clock has refused.
 func (b *broadcast) receiveReply(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
 	b.pending.Remove(slot)
-	if replicaState, usable = b.screenReply(slot, reply); b.claimResend(slot, reply) {
+	if replicaState, usable = b.applyReplyEpoch(slot, reply); b.claimResend(slot, reply) {
 		b.sendTo(1 << slot)
 	}
 	return replicaState, usable
@@ -84,19 +84,19 @@ type ballotRound struct {
 	// unsettledBase, if not nil, makes it wait for those too, until the reply timeout or provesUnreserved.
 	unsettledBase *Version
 
-	granted, witnesses, voters SlotSet
-	isContended                bool
-	// highest is the highest round or floor that a ballot has to exceed.
+	granted, nonEmptyReplicas, voters SlotSet
+	isContended                       bool
+	// highest is the highest round or watermark that a ballot has to exceed.
 	highest DataTimestamp
 	// states holds the state of each slot that has replied, whether or not it has granted the ballot.
 	states [SlotCount]StateID
 
 	// The remaining fields summarize the granted replies. accepted has their highest proposal, and newest covers
 	// their states, their confirmed states and the bases of their proposals.
-	accepted               Consensus
-	newest                 StateID
-	reclaimed, createFloor DataTimestamp
-	hasMixedFloors         bool
+	accepted                   Consensus
+	newest                     StateID
+	reclaimed, createWatermark DataTimestamp
+	hasMixedWatermarks         bool
 	// reservedUpdates is nil unless required is set.
 	reservedUpdates *ReservedUpdates
 	reservations    reservationReport
@@ -119,28 +119,28 @@ func (r *ballotRound) Start() {
 func (r *ballotRound) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := r.receiveReply(slot, reply); usable && replicaState != ReplicaJoining && reply.Consensus != nil {
 		r.boots.recordChangeReply(&r.Assignment, slot, reply)
-		ballot, floor := r.consensus.Promise, reply.CreateFloor.Max(reply.Reclaimed)
-		r.highest = r.highest.Max(floor).Max(reply.Consensus.Promise.Round)
+		ballot, watermark := r.consensus.Promise, reply.CreateWatermark.Max(reply.Reclaimed)
+		r.highest = r.highest.Max(watermark).Max(reply.Consensus.Promise.Round)
 		if replicaState == ReplicaVoter || !mutation.IsDisabled("a proposer sees the markers of restarted servers") {
 			r.states[slot] = reply.State.ID
 		}
 		switch {
 		case reply.Consensus.Promise != ballot && !mutation.IsDisabled("outbid proposal is not chosen"),
-			// The floor stands in for the promises that the server has reclaimed.
-			ballot.Round.Compare(floor) <= 0,
+			// The watermark stands in for the promises that the server has reclaimed.
+			ballot.Round.Compare(watermark) <= 0,
 			r.required != nil && !r.required.Covers(&reply.State.ID) && !mutation.IsDisabled("a guard counts only on a server without newer metadata"):
 			r.isContended = true
 		default:
-			r.recordGrant(slot, replicaState, reply, floor)
+			r.recordGrant(slot, replicaState, reply, watermark)
 		}
 	}
 	r.advance()
 }
 
-func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *Reply, floor DataTimestamp) {
-	r.hasMixedFloors = r.hasMixedFloors || r.granted != 0 && floor != r.createFloor
+func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *Reply, watermark DataTimestamp) {
+	r.hasMixedWatermarks = r.hasMixedWatermarks || r.granted != 0 && watermark != r.createWatermark
 	r.granted.Add(slot)
-	replicaState.countVote(slot, &r.voters, &r.witnesses)
+	replicaState.countVote(slot, &r.voters, &r.nonEmptyReplicas)
 	r.accepted = *r.accepted.Merge(reply.Consensus)
 	if r.reservedUpdates != nil {
 		r.reservedUpdates[slot] = reply.Consensus.Reserved.Update
@@ -151,7 +151,7 @@ func (r *ballotRound) recordGrant(slot Slot, replicaState ReplicaState, reply *R
 	if proposal := reply.Consensus.Proposal; proposal != nil {
 		r.newest.Merge(&proposal.Base)
 	}
-	r.reclaimed, r.createFloor = r.reclaimed.Max(reply.Reclaimed), r.createFloor.Max(floor)
+	r.reclaimed, r.createWatermark = r.reclaimed.Max(reply.Reclaimed), r.createWatermark.Max(watermark)
 	r.latestTime = r.latestTime.Max(reply.State.ID.GetLatestTime()).Max(reply.Reclaimed)
 	r.versions[slot], r.unfinishedAge = reply.State.ID.Version, max(r.unfinishedAge, reply.UnfinishedAge)
 }
@@ -173,7 +173,7 @@ func (r *ballotRound) hasQuorum(others SlotSet) bool {
 	if isPrepare && mutation.IsDisabled("a prepare needs 10 promises") {
 		return (r.voters | others).Count() >= VoteQuorum
 	}
-	return granted.Count() >= CommitQuorum && (!isPrepare || HasCurrentQuorum(r.voters|others, r.witnesses|others, true))
+	return granted.Count() >= CommitQuorum && (!isPrepare || HasCurrentQuorum(r.voters|others, r.nonEmptyReplicas|others, true))
 }
 
 // repeatDoubtfulGrants asks the slots again whose servers may have lost the ballot that they have granted.
@@ -181,7 +181,7 @@ func (r *ballotRound) repeatDoubtfulGrants() {
 	suspects := r.boots.findSlotsToAskAgain(r.granted)
 	r.granted &^= suspects
 	r.voters &^= suspects
-	r.witnesses &^= suspects
+	r.nonEmptyReplicas &^= suspects
 	r.sendTo(suspects)
 }
 
@@ -214,16 +214,16 @@ func (r *ballotRound) advance() {
 // withMetadata, only its version has to be.
 func (r *ballotRound) confirmsBase(base *StateID, withMetadata bool) bool {
 	isCurrent := base.Covers(&r.newest) || !withMetadata && base.Version == r.newest.Version
-	return isCurrent && r.voters == r.granted && !r.hasMixedFloors
+	return isCurrent && r.voters == r.granted && !r.hasMixedWatermarks
 }
 
-// fragmentSurvey applies the write-back rule to another writer's version.
-type fragmentSurvey struct {
+// fragmentQuery applies the write-back rule to another writer's version.
+type fragmentQuery struct {
 	broadcast
 	version, base Version
-	// state has version. If it is nil, the survey takes it from a reply.
+	// state has version. If it is nil, the query takes it from a reply.
 	state *State
-	// skipsSlowSlots fails the survey once CommitQuorum slots have replied, and only slow ones have not.
+	// skipsSlowSlots fails the query once CommitQuorum slots have replied, and only slow ones have not.
 	skipsSlowSlots bool
 
 	replied, intact SlotSet
@@ -234,14 +234,14 @@ type fragmentSurvey struct {
 	minUptime time.Duration
 }
 
-func (s *fragmentSurvey) Start() {
+func (s *fragmentQuery) Start() {
 	request := s.prepareRequest(RequestRead)
 	request.Describe, request.Verify = true, true
 	s.sendTo(AllSlots)
 	s.advance()
 }
 
-func (s *fragmentSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
+func (s *fragmentQuery) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := s.receiveReply(slot, reply); usable {
 		if s.replied.Add(slot); s.state == nil && reply.State.ID.Version == s.version && reply.State.Marker != nil {
 			s.state = new(reply.State)
@@ -261,17 +261,17 @@ func (s *fragmentSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	s.advance()
 }
 
-func (s *fragmentSurvey) HandleError(slot Slot, _ Tag) {
+func (s *fragmentQuery) HandleError(slot Slot, _ Tag) {
 	s.receiveError(slot)
 	s.advance()
 }
 
-func (s *fragmentSurvey) HandleTimer(timer Timer) {
+func (s *fragmentQuery) HandleTimer(timer Timer) {
 	s.receiveTimer(timer)
 	s.advance()
 }
 
-func (s *fragmentSurvey) advance() {
+func (s *fragmentQuery) advance() {
 	// The server of a confirmed version lists its fragments without verifying them.
 	if !s.isOutdated && s.state != nil && (!s.state.IsLive() || s.intact.Count() >= DataFragmentCount) {
 		s.finish(nil)
@@ -281,7 +281,7 @@ func (s *fragmentSurvey) advance() {
 }
 
 // provesUnpublished reports whether no server has, or has lately lost, the marker of the proposal.
-func (s *fragmentSurvey) provesUnpublished(minUptime time.Duration) bool {
+func (s *fragmentQuery) provesUnpublished(minUptime time.Duration) bool {
 	return s.unaware == AllSlots && s.minUptime >= minUptime && s.Assignment.Joining == 0
 }
 

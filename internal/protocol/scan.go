@@ -30,8 +30,8 @@ type ScanRequest struct {
 	Known []StateID
 	// Changes are commits and confirms to execute first.
 	Changes []Request
-	// Floors are merged into the server's before it reports any key.
-	Floors Floors
+	// Watermarks are merged into the server's before it reports any key.
+	Watermarks Watermarks
 	// OmitsComplete limits ScanChanges to the keys with a Consensus.
 	OmitsComplete bool
 	// IsInspection is set by an operator's command for a server whose disk fails or blocks. The server then neither stores
@@ -43,7 +43,7 @@ type ScanRequest struct {
 }
 
 // IsProbe reports whether the request reads and changes no key. Answering it then blocks only to
-// adopt a newer assignment or higher floors.
+// adopt a newer assignment or higher watermarks.
 func (r *ScanRequest) IsProbe() bool { return r.Phase == ScanKeys && len(r.Keys)+len(r.Changes) == 0 }
 
 // ScanEntry is what one server reports about one key.
@@ -79,13 +79,13 @@ type ScanReply struct {
 	Rebuilding   bool
 	Position     Position
 	Reclaimed    DataTimestamp
-	Floors       Floors
-	// MarkerFloor is Partition.MarkerFloor from before the entries were read.
-	MarkerFloor DataTimestamp
+	Watermarks   Watermarks
+	// MarkerWatermark is Partition.MarkerWatermark from before the entries were read.
+	MarkerWatermark DataTimestamp
 	// MissedTombstones says that the feed after the request's cursor may lack reclaimed tombstones.
 	MissedTombstones bool
-	// WasWitness is Partition.WasWitness.
-	WasWitness bool
+	// WasNonEmpty is Partition.WasNonEmpty.
+	WasNonEmpty bool
 	// IsClean says that the server needs no former holder in this epoch.
 	IsClean bool
 	// Readiness is nil except in the reply to a probe.

@@ -23,13 +23,13 @@ type SelfCopy struct {
 	KeepsAge bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
-	// Annex, if not empty, replaces the annex in the same commit.
-	Annex string
+	// Checksum register, if not empty, replaces the checksum register in the same commit.
+	ChecksumRegister string
 }
 
 // Run returns the state that it committed.
 func (c *SelfCopy) Run(executor Executor) (*State, error) {
-	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags, annex: c.Annex}
+	options := UpdateOptions{Register: RegisterHeaders, ComputeValue: c.ComputeHeaders, Writer: executor.GenerateNonce(), tags: c.Tags, checksumRegister: c.ChecksumRegister}
 	options.restartsAge = !c.KeepsAge
 	if c.IsAmendment && !mutation.IsDisabled("repeated headers directly follow those that were read") {
 		options.chooseTimestamp = func(present MetadataTimestamp) (MetadataTimestamp, error) {

@@ -43,9 +43,9 @@ type settlement struct {
 	running Version
 	// pollInterval is the latest interval between two reads, and waitTime the sum of all.
 	pollInterval, waitTime time.Duration
-	// writeFloor is zero until a prepare has shown that no writer of a reserved version is running. Later prepares store it.
-	writeFloor DataTimestamp
-	// minTimestamp is writeFloor if the latest prepare has completed the settlement, and otherwise zero.
+	// writeWatermark is zero until a prepare has shown that no writer of a reserved version is running. Later prepares store it.
+	writeWatermark DataTimestamp
+	// minTimestamp is writeWatermark if the latest prepare has completed the settlement, and otherwise zero.
 	minTimestamp DataTimestamp
 }
 
@@ -69,12 +69,12 @@ func (r *reservationReport) recordReply(slot Slot, reply *Reply) {
 	}
 }
 
-// chooseWriteFloor requires a reply of each slot. The result exceeds every version that CommitQuorum slots have reserved. It is
+// chooseWriteWatermark requires a reply of each slot. The result exceeds every version that CommitQuorum slots have reserved. It is
 // below the timestamp of every change that has seen such a reservation, so it refuses no PUT or DELETE that is running.
-func (r *reservationReport) chooseWriteFloor() DataTimestamp {
+func (r *reservationReport) chooseWriteWatermark() DataTimestamp {
 	sorted := r.highest
 	slices.SortFunc(sorted[:], Version.Compare)
-	return getWriteFloor(sorted[MaxUnavailableSlots])
+	return getWriteWatermark(sorted[MaxUnavailableSlots])
 }
 
 func maxVersion(a, b Version) Version {
@@ -157,7 +157,7 @@ func (c *ConditionalChange) settleReservations(next func()) {
 	hasAllVoters := promises.voters == AllSlots && promises.Assignment.Joining == 0 || mutation.IsDisabled("a settlement needs 14 voters")
 	hasMarker := slices.ContainsFunc(promises.versions[:], func(version Version) bool { return version.Compare(base) > 0 }) &&
 		!mutation.IsDisabled("a version with a marker is not settled")
-	switch storedFloor := promises.consensus.WriteFloor; {
+	switch storedWatermark := promises.consensus.WriteWatermark; {
 	case isRunning && c.mayAwaitWriter():
 		c.pollReservedVersion()
 	case promises.isContended:
@@ -169,19 +169,19 @@ func (c *ConditionalChange) settleReservations(next func()) {
 	case hasMarker:
 		c.refuse(errUnusableMarker)
 	case mutation.IsDisabled("a second prepare follows the end of the writer"):
-		s.minTimestamp = promises.reservations.chooseWriteFloor()
+		s.minTimestamp = promises.reservations.chooseWriteWatermark()
 		next()
-	case storedFloor.IsZero():
+	case storedWatermark.IsZero():
 		// A slot that has missed the reservation may have replied before the last commit of the writer arrived.
-		s.writeFloor = promises.reservations.chooseWriteFloor()
+		s.writeWatermark = promises.reservations.chooseWriteWatermark()
 		c.prepare()
 	default:
-		s.minTimestamp = storedFloor
+		s.minTimestamp = storedWatermark
 		next()
 	}
 }
 
-// findUnfinished returns the newest unconditional version above base that a slot has reported, unless that is settled or overtaken.
+// findUnfinished returns the newest unconditional version above base that a slot has reported, unless that is settled or invalidated.
 // Only a voter is believed about a version that a reclaimed tombstone may have deleted.
 func (r *ballotRound) findUnfinished(base *StateID) (_ Version, exists bool) {
 	newest := base.Version
@@ -191,8 +191,8 @@ func (r *ballotRound) findUnfinished(base *StateID) (_ Version, exists bool) {
 			newest = id.Version
 		}
 	}
-	isSettled := newest.isBelowWriteFloor(r.accepted.WriteFloor) && !mutation.IsDisabled("a proposer commits no settled version")
-	return newest, newest != base.Version && !isSettled && !r.showsOvertaker(base, newest)
+	isSettled := newest.isBelowWriteWatermark(r.accepted.WriteWatermark) && !mutation.IsDisabled("a proposer commits no settled version")
+	return newest, newest != base.Version && !isSettled && !r.showsInvalidator(base, newest)
 }
 
 // yieldsToUnfinished reports whether c commits an unfinished version that its promises show.
@@ -202,11 +202,11 @@ func (c *ConditionalChange) yieldsToUnfinished() bool {
 
 // commitUnfinished writes version back if the write-back rule allows that, and calls next in any case.
 func (c *ConditionalChange) commitUnfinished(version Version, next func()) {
-	c.surveyFragments(fragmentSurvey{version: version, skipsSlowSlots: !c.write.origin.UsesFormat4}, func(survey *fragmentSurvey, err error) {
+	c.queryFragments(fragmentQuery{version: version, skipsSlowSlots: !c.write.origin.UsesFormat4}, func(query *fragmentQuery, err error) {
 		if err != nil {
 			next()
 			return
 		}
-		c.commitOther(survey.state, func(error) { next() })
+		c.commitOther(query.state, func(error) { next() })
 	})
 }

@@ -57,12 +57,12 @@ type Register uint8
 const (
 	RegisterHeaders Register = iota
 	RegisterTags
-	RegisterAnnex
+	RegisterChecksum
 	RegisterDate
 	RegisterStoredTime
 	// TimestampCount counts all registers, and RegisterCount those with their own element of State.Values.
 	TimestampCount
-	RegisterCount = RegisterAnnex
+	RegisterCount = RegisterChecksum
 )
 
 // StateID identifies a State. IDs form a lattice: a newer version is above every state of an older
@@ -91,7 +91,7 @@ func (id *StateID) Covers(other *StateID) bool {
 	}
 	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
 		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0 &&
-		id.Metadata[RegisterAnnex].Compare(other.Metadata[RegisterAnnex]) >= 0 &&
+		id.Metadata[RegisterChecksum].Compare(other.Metadata[RegisterChecksum]) >= 0 &&
 		id.Metadata[RegisterDate].Compare(other.Metadata[RegisterDate]) >= 0 &&
 		id.Metadata[RegisterStoredTime].Compare(other.Metadata[RegisterStoredTime]) >= 0
 }
@@ -115,7 +115,7 @@ func (id *StateID) Merge(other *StateID) bool {
 
 // allowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
 func (id *StateID) allowsDeltaCommit() bool {
-	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasAnnex() && !id.hasDate()
+	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasChecksumRegister() && !id.hasDate()
 }
 
 // Holder is one entry of a marker's slot list.
@@ -198,7 +198,7 @@ func (s *State) replaceKnown(known *StateID, source *State) {
 		return
 	}
 	s.Marker = source.Marker
-	if s.ID.Metadata[RegisterHeaders] == known.Metadata[RegisterHeaders] && [2]MetadataTimestamp(s.ID.Metadata[RegisterAnnex:]) == [2]MetadataTimestamp(known.Metadata[RegisterAnnex:]) {
+	if s.ID.Metadata[RegisterHeaders] == known.Metadata[RegisterHeaders] && [2]MetadataTimestamp(s.ID.Metadata[RegisterChecksum:]) == [2]MetadataTimestamp(known.Metadata[RegisterChecksum:]) {
 		s.Values[RegisterHeaders] = source.Values[RegisterHeaders]
 	}
 	if s.ID.Metadata[RegisterTags] == known.Metadata[RegisterTags] {

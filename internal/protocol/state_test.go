@@ -23,7 +23,7 @@ var stateGenerator = rapid.Custom(func(t *rapid.T) State {
 		}
 	}
 	values[RegisterDate] = formatDate(state.ID.Metadata[RegisterDate])
-	values[RegisterHeaders] += AnnexSeparator // Headers may contain it.
+	values[RegisterHeaders] += ChecksumSeparator // Headers may contain it.
 	state.joinValues(&values)
 	return state
 })

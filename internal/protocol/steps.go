@@ -131,7 +131,7 @@ func (s *stepRunner) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		}
 	default:
 		tag, isAwaited = s.resolveTag(tag)
-		if w.screenReply(slot, reply); !s.isLanding {
+		if w.applyReplyEpoch(slot, reply); !s.isLanding {
 			w.reroute()
 		} else if w.changed != 0 {
 			w.followReroute()
@@ -173,8 +173,8 @@ func (s *stepRunner) HandleTimer(timer Timer) {
 		w.handleCommitTimer(timer)
 	}
 	if s.step != nil && !w.done && timer != TimerWake {
-		// The reply timeout fires only twice, and every read may need one before it counts witnesses.
-		if read, isRead := s.step.(*clockedRead); isRead && s.hasTimedOut && read.witnesses.Count() >= CommitQuorum {
+		// The reply timeout fires only twice, and every read may need one before it counts non-empty replicas.
+		if read, isRead := s.step.(*clockedRead); isRead && s.hasTimedOut && read.nonEmptyReplicas.Count() >= CommitQuorum {
 			timer = TimerReplyTimeout
 		}
 		s.step.HandleTimer(timer)

@@ -8,7 +8,7 @@ import (
 )
 
 // A data timestamp orders a version, but does not always say when it was stored. A retried completion keeps the timestamp of
-// its first attempt, and a write floor that wrong clocks have raised postdates every write of the partition. RegisterStoredTime
+// its first attempt, and a write watermark that wrong clocks have raised postdates every write of the partition. RegisterStoredTime
 // therefore holds the servers' time at which a request last stored the object. It has no value and only rises, so a
 // request that sets it undoes nothing. It needs format 4. See docs/design/lifecycle.md.
 

@@ -8,7 +8,7 @@ type UpdateOptions struct {
 	Register Register
 	// Value is the new value, unless ComputeValue is set.
 	Value string
-	// ComputeValue derives the new value from the current version, without the annex. Its error fails the Update.
+	// ComputeValue derives the new value from the current version, without the checksum register. Its error fails the Update.
 	ComputeValue func(current *State) (string, error)
 	// Known has the meaning that it has in ReadOptions.
 	Known State
@@ -17,8 +17,8 @@ type UpdateOptions struct {
 
 	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
 	tags *string
-	// annex, if not empty, replaces RegisterAnnex in that commit.
-	annex string
+	// checksum register, if not empty, replaces RegisterChecksum in that commit.
+	checksumRegister string
 	// restartsAge advances RegisterStoredTime in that commit.
 	restartsAge bool
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
@@ -114,7 +114,7 @@ func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 			u.closedHolders = u.closed & u.holders
 		}
 	case tag == tagQuery:
-		u.screenReply(slot, reply)
+		u.applyReplyEpoch(slot, reply)
 		u.finishQuery(slot, reply)
 		u.advanceQuery()
 	case !u.read.done:
@@ -209,8 +209,8 @@ func (u *Update) buildState() (state State, err error) {
 	if options.tags != nil {
 		values[RegisterTags], timestamps[RegisterTags] = *options.tags, u.chooseMetadataTimestamp(&state.ID, RegisterTags, options.Writer)
 	}
-	if options.annex != "" {
-		values[RegisterAnnex], timestamps[RegisterAnnex] = options.annex, u.chooseMetadataTimestamp(&state.ID, RegisterAnnex, options.Writer)
+	if options.checksumRegister != "" {
+		values[RegisterChecksum], timestamps[RegisterChecksum] = options.checksumRegister, u.chooseMetadataTimestamp(&state.ID, RegisterChecksum, options.Writer)
 	}
 	if options.restartsAge {
 		u.advanceStoredTime(&state.ID)

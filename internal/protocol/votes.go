@@ -10,9 +10,9 @@ import (
 // any write that was acknowledged before the operation began.
 type votes struct {
 	first [SlotCount]State
-	// replied is the set of valid entries of first. witnesses is its subset of voters and of
+	// replied is the set of valid entries of first. non-empty replicas is its subset of voters and of
 	// servers that restarted with a disk, and voters a subset of that.
-	replied, witnesses, voters SlotSet
+	replied, nonEmptyReplicas, voters SlotSet
 	// hasDisagreed says that two first replies have had different states.
 	hasDisagreed bool
 	// highest is the highest data timestamp in any reply, reclaimed tombstones included.
@@ -20,8 +20,8 @@ type votes struct {
 	// reclaimed holds Reply.Reclaimed of the servers without a marker, and absentReclaimed the highest.
 	reclaimed       [SlotCount]DataTimestamp
 	absentReclaimed DataTimestamp
-	// markerFloors holds Reply.MarkerFloor of those servers.
-	markerFloors [SlotCount]DataTimestamp
+	// markerWatermarks holds Reply.MarkerWatermark of those servers.
+	markerWatermarks [SlotCount]DataTimestamp
 }
 
 // recordVote keeps reply if it is the first from slot.
@@ -36,10 +36,10 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 	v.hasDisagreed = v.hasDisagreed || v.replied != 0 && v.first[v.replied.GetLowest()].ID != reply.State.ID
 	v.first[slot] = reply.State
 	v.replied.Add(slot)
-	replicaState.countVote(slot, &v.voters, &v.witnesses)
+	replicaState.countVote(slot, &v.voters, &v.nonEmptyReplicas)
 	if reply.State.ID.Version.IsZero() {
 		v.reclaimed[slot], v.absentReclaimed = reply.Reclaimed, v.absentReclaimed.Max(reply.Reclaimed)
-		v.markerFloors[slot] = reply.MarkerFloor
+		v.markerWatermarks[slot] = reply.MarkerWatermark
 	}
 }
 
@@ -47,9 +47,9 @@ func (v *votes) recordVote(slot Slot, replicaState ReplicaState, reply *Reply) {
 func (v *votes) GetAbsentReclaimed() DataTimestamp { return v.absentReclaimed }
 
 // countVote adds slot to the sets in which a server of this replica state counts.
-func (s ReplicaState) countVote(slot Slot, voters, witnesses *SlotSet) {
+func (s ReplicaState) countVote(slot Slot, voters, nonEmptyReplicas *SlotSet) {
 	if s <= ReplicaStale {
-		witnesses.Add(slot)
+		nonEmptyReplicas.Add(slot)
 	}
 	if s == ReplicaVoter {
 		voters.Add(slot)
@@ -58,15 +58,15 @@ func (s ReplicaState) countVote(slot Slot, voters, witnesses *SlotSet) {
 
 func (v *votes) discardVotes(slots SlotSet) {
 	v.replied &^= slots
-	v.witnesses &^= slots
+	v.nonEmptyReplicas &^= slots
 	v.voters &^= slots
 }
 
 // HasCurrentQuorum reports whether the replies of these slots include every committed state.
 // Voters intersect each commit quorum. When exhausted says that no more first replies can come,
-// CommitQuorum witnesses do too, as long as at most MaxStaleServers have lost data.
-func HasCurrentQuorum(voters, witnesses SlotSet, exhausted bool) bool {
-	return voters.Count() >= getVoteQuorum() || exhausted && witnesses.Count() >= CommitQuorum
+// CommitQuorum non-empty replicas do too, as long as at most MaxStaleServers have lost data.
+func HasCurrentQuorum(voters, nonEmptyReplicas SlotSet, exhausted bool) bool {
+	return voters.Count() >= getVoteQuorum() || exhausted && nonEmptyReplicas.Count() >= CommitQuorum
 }
 
 func getVoteQuorum() int {
@@ -77,33 +77,33 @@ func getVoteQuorum() int {
 }
 
 func (v *votes) hasQuorum(exhausted bool) bool {
-	return HasCurrentQuorum(v.voters, v.witnesses, exhausted)
+	return HasCurrentQuorum(v.voters, v.nonEmptyReplicas, exhausted)
 }
 
-// findFloor returns the reply with the oldest current value of register, or nil without a quorum.
+// findWatermark returns the reply with the oldest current value of register, or nil without a quorum.
 // Every state at or above it is current too.
-func (v *votes) findFloor(register Register, exhausted bool) *State {
-	floor := v.selectOldest(v.voters, getVoteQuorum(), register)
+func (v *votes) findWatermark(register Register, exhausted bool) *State {
+	watermark := v.selectOldest(v.voters, getVoteQuorum(), register)
 	if !exhausted {
-		return floor
+		return watermark
 	}
-	fallback := v.selectOldest(v.witnesses, CommitQuorum, register)
-	if floor == nil || fallback != nil && fallback.ID.compareRegister(&floor.ID, register) < 0 {
+	fallback := v.selectOldest(v.nonEmptyReplicas, CommitQuorum, register)
+	if watermark == nil || fallback != nil && fallback.ID.compareRegister(&watermark.ID, register) < 0 {
 		return fallback
 	}
-	return floor
+	return watermark
 }
 
-// findFloors returns findFloor of each register.
-func (v *votes) findFloors(exhausted bool) [TimestampCount]*State {
-	floors := [TimestampCount]*State{RegisterHeaders: v.findFloor(RegisterHeaders, exhausted)}
+// findWatermarks returns findWatermark of each register.
+func (v *votes) findWatermarks(exhausted bool) [TimestampCount]*State {
+	watermarks := [TimestampCount]*State{RegisterHeaders: v.findWatermark(RegisterHeaders, exhausted)}
 	for register := RegisterHeaders + 1; register < TimestampCount; register++ {
-		floors[register] = floors[RegisterHeaders]
+		watermarks[register] = watermarks[RegisterHeaders]
 		if v.hasDisagreed {
-			floors[register] = v.findFloor(register, exhausted)
+			watermarks[register] = v.findWatermark(register, exhausted)
 		}
 	}
-	return floors
+	return watermarks
 }
 
 // selectOldest returns the rank-th oldest first reply among slots, or nil if there are fewer.
@@ -162,22 +162,22 @@ func (v *votes) mayBeReclaimed(version Version) bool {
 			unaware.Add(slot)
 		}
 	}
-	if !mutation.IsDisabled("only witnesses outvote a reclaimed tombstone") {
-		unaware &= v.witnesses
+	if !mutation.IsDisabled("only non-empty replicas outvote a reclaimed tombstone") {
+		unaware &= v.nonEmptyReplicas
 	}
 	// So many servers lack an acknowledged version only after more losses than it tolerates. More old disks than
 	// MaxStaleServers give the same reports, so serving the version could undo a DELETE.
-	isContradicted := isLive && (reclaiming&v.witnesses).Count() > MaxUnavailableSlots+ToleratedLossCount &&
-		!mutation.IsDisabled("7 witnesses that have reclaimed a tombstone contradict any number of old disks")
-	return unaware&v.voters == 0 && (unaware.Count() <= MaxStaleServers || isContradicted || v.countDeletionWitnesses(version) > 0)
+	isContradicted := isLive && (reclaiming&v.nonEmptyReplicas).Count() > MaxUnavailableSlots+ToleratedLossCount &&
+		!mutation.IsDisabled("7 non-empty replicas that have reclaimed a tombstone contradict any number of old disks")
+	return unaware&v.voters == 0 && (unaware.Count() <= MaxStaleServers || isContradicted || v.countDeletionNonEmptyReplicas(version) > 0)
 }
 
-// countDeletionWitnesses returns the number of witnesses that would have a marker if version were live and current, but
+// countDeletionNonEmptyReplicas returns the number of non-empty replicas that would have a marker if version were live and current, but
 // have none and have reclaimed a tombstone at least as new.
-func (v *votes) countDeletionWitnesses(version Version) (count int) {
-	for slot := range v.witnesses.All() {
-		if v.first[slot].ID.Version.IsZero() && v.markerFloors[slot].Compare(version.Timestamp) >= 0 &&
-			v.reclaimed[slot].Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("a marker floor contradicts any number of old disks") {
+func (v *votes) countDeletionNonEmptyReplicas(version Version) (count int) {
+	for slot := range v.nonEmptyReplicas.All() {
+		if v.first[slot].ID.Version.IsZero() && v.markerWatermarks[slot].Compare(version.Timestamp) >= 0 &&
+			v.reclaimed[slot].Compare(version.Timestamp) >= 0 && !mutation.IsDisabled("a marker watermark contradicts any number of old disks") {
 			count++
 		}
 	}
@@ -186,26 +186,26 @@ func (v *votes) countDeletionWitnesses(version Version) (count int) {
 
 // provesAbsence reports whether a current version that mayBeReclaimed leaves the key absent either
 // way: it is a tombstone, and no slot can bring back a marker that it covers. Servers that restart
-// while they reclaim a tombstone one by one are in that state. Or VoteQuorum marker floors show that it was deleted. Catch-up
+// while they reclaim a tombstone one by one are in that state. Or VoteQuorum marker watermarks show that it was deleted. Catch-up
 // removes the markers of an absent key, so fewer do not suffice: a rolled-back server that has not restarted can be wrong.
 func (v *votes) provesAbsence(version Version) bool {
-	if v.countDeletionWitnesses(version) >= VoteQuorum {
+	if v.countDeletionNonEmptyReplicas(version) >= VoteQuorum {
 		return true
 	}
 	reporters := v.findReporters(version)
 	return v.replied == AllSlots && reporters != 0 && !v.first[reporters.GetLowest()].IsLive()
 }
 
-// assembleState returns the oldest current state of version, which must be at or above the floors. The
+// assembleState returns the oldest current state of version, which must be at or above the watermarks. The
 // oldest is the one most likely to be committed. If no first reply has version, the result is probed.
-func (v *votes) assembleState(version Version, floors *[TimestampCount]*State, probed *State) State {
-	if !v.hasDisagreed && floors[0].ID.Version == version {
-		return *floors[0]
+func (v *votes) assembleState(version Version, watermarks *[TimestampCount]*State, probed *State) State {
+	if !v.hasDisagreed && watermarks[0].ID.Version == version {
+		return *watermarks[0]
 	}
 	var values [TimestampCount]string
 	state := State{ID: StateID{Version: version}}
 	for register := range TimestampCount {
-		source := floors[register]
+		source := watermarks[register]
 		if source.ID.Version != version {
 			source = cmp.Or(v.selectOldest(v.findReporters(version), 1, register), probed)
 		}

@@ -40,7 +40,7 @@ type Origin struct {
 
 // isAbandoned reports whether the client has given up. It may have sent a newer change since then.
 func (o *Origin) isAbandoned() bool {
-	return o.Client != nil && !mutation.IsDisabled("change of a disconnected client is not committed") && o.Client.IsDisconnected()
+	return o.Client != nil && !mutation.IsDisabled("change of a disconnected client is not committed") && o.Client.IsCanceled()
 }
 
 // changeClock derives the time of a change from the replies that precede its commit.
@@ -112,7 +112,7 @@ func (c *changeClock) getTime() uint64 {
 	if c.isTooLate(median) && !c.isTooEarly(fifthLowest) {
 		return fifthLowest
 	}
-	// A time that is too late would raise the partition's write floor permanently. One that is too early dates only a ballot or a tombstone.
+	// A time that is too late would raise the partition's write watermark permanently. One that is too early dates only a ballot or a tombstone.
 	if c.isTied() && !mutation.IsDisabled("a tie of 10 clocks gives the earlier time") {
 		return fifthLowest
 	}
@@ -122,8 +122,8 @@ func (c *changeClock) getTime() uint64 {
 // majorityCount is the least number of slots of which no two disjoint sets exist.
 const majorityCount = SlotCount/2 + 1
 
-// clockSurvey finds a time that the clocks of a majority of the slots have reached.
-type clockSurvey struct {
+// clockQuery finds a time that the clocks of a majority of the slots have reached.
+type clockQuery struct {
 	broadcast
 	clock changeClock
 }
@@ -131,25 +131,25 @@ type clockSurvey struct {
 // QueryReachedTime returns a time, in Unix nanoseconds, that is not in the future unless the clocks of most servers of key
 // are. Whatever deletes by age uses it.
 func QueryReachedTime(executor Executor, key string) (wallNanos uint64, _ error) {
-	survey := new(clockSurvey)
+	query := new(clockQuery)
 	err := executor.Execute(key, func(route Route) Operation {
-		*survey = clockSurvey{}
-		survey.Route = route
-		return survey
+		*query = clockQuery{}
+		query.Route = route
+		return query
 	})
 	if err != nil {
 		return 0, err
 	}
-	return survey.clock.readings[survey.clock.sampled.Count()-majorityCount], nil
+	return query.clock.readings[query.clock.sampled.Count()-majorityCount], nil
 }
 
-func (s *clockSurvey) Start() {
+func (s *clockQuery) Start() {
 	s.prepareRequest(RequestRead).NeedsWallClock = true
 	s.sendTo(AllSlots)
 	s.advance()
 }
 
-func (s *clockSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
+func (s *clockQuery) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if !s.done {
 		s.receiveReply(slot, reply)
 		s.clock.recordClock(slot, reply)
@@ -157,12 +157,12 @@ func (s *clockSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	}
 }
 
-func (s *clockSurvey) HandleError(slot Slot, _ Tag) {
+func (s *clockQuery) HandleError(slot Slot, _ Tag) {
 	s.receiveError(slot)
 	s.advance()
 }
 
-func (s *clockSurvey) HandleTimer(timer Timer) {
+func (s *clockQuery) HandleTimer(timer Timer) {
 	if s.receiveTimer(timer); timer == TimerDeadline {
 		s.finish(ErrDeadline)
 	} else {
@@ -171,7 +171,7 @@ func (s *clockSurvey) HandleTimer(timer Timer) {
 }
 
 // advance ends early if a majority agrees, since further readings could then add at most maxClockSpread.
-func (s *clockSurvey) advance() {
+func (s *clockQuery) advance() {
 	readings, isAgreed := s.clock.readings[:s.clock.sampled.Count()], false
 	for first := 0; first+majorityCount <= len(readings); first++ {
 		isAgreed = isAgreed || readings[first+majorityCount-1]-readings[first] <= uint64(maxClockSpread)

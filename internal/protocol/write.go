@@ -77,7 +77,7 @@ type Write struct {
 	timedOut                          bool
 	// restarted holds the slots whose servers have restarted since they last acknowledged a fragment.
 	restarted SlotSet
-	// unreclaimed holds the slots that have neither reclaimed a tombstone nor set a write floor at or above options.Position.
+	// unreclaimed holds the slots that have neither reclaimed a tombstone nor set a write watermark at or above options.Position.
 	unreclaimed SlotSet
 	copySlot    Slot
 	// defersCommit leaves the commit to a ConditionalChange.
@@ -144,7 +144,7 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		w.handleCommitReply(slot, tag, reply)
 		return
 	}
-	replicaState, usable := w.screenReply(slot, reply)
+	replicaState, usable := w.applyReplyEpoch(slot, reply)
 	if tag >= tagLand {
 		w.recordLandReply(slot, Slot(tag-tagLand), replicaState, usable, reply)
 	} else if tag == w.getRoundTag() {
@@ -158,7 +158,7 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	w.followReroute()
 }
 
-// followReroute follows screenReply, and lands on the new servers.
+// followReroute follows applyReplyEpoch, and lands on the new servers.
 func (w *Write) followReroute() {
 	changed := w.reroute()
 	w.discardVotes(changed)

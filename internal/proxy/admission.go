@@ -78,8 +78,8 @@ func (l *operationLimiter) acquireCapacity(request admission.Request) error {
 	return nil
 }
 
-// waitForTurn admits work that has its own limit, and that may wait for its client.
-func (l *operationLimiter) waitForTurn(key string, priority admission.Priority, cost int64) error {
+// waitForAdmission admits work that has its own limit, and that may wait for its client.
+func (l *operationLimiter) waitForAdmission(key string, priority admission.Priority, cost int64) error {
 	request := admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost}
 	err := l.acquireCapacity(request)
 	if err == nil {

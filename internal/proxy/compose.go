@@ -45,7 +45,7 @@ func (s sourceList) fitsMessage() bool {
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
 	condition := convertCondition(request.Condition)
-	if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
+	if err := p.operations.waitForAdmission(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
 		return err
 	}
 	joiner, err := p.newPartJoiner(&request)

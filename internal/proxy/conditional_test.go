@@ -53,7 +53,7 @@ func testConditionalChangesOfEverySize(t *testing.T) {
 		require.NoError(t, err)
 		date, err := time.Parse(time.RFC3339Nano, created.Headers)
 		require.NoError(t, err)
-		require.False(t, date.Before(started), "the date is that of the write, not that of the create floor")
+		require.False(t, date.Before(started), "the date is that of the write, not that of the create watermark")
 		_, err = putIf(p, key, body, &object.Condition{})
 		require.ErrorIs(t, err, object.ErrPreconditionFailed)
 

@@ -171,7 +171,7 @@ func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool)
 			return err
 		}
 	}
-	if p.assemblyBudget.IsScarce() && p.cluster.IsUnresponsive(key) {
+	if p.assemblyBudget.IsUnderPressure() && p.cluster.IsUnresponsive(key) {
 		return errUnresponsive
 	}
 	if !p.cluster.IsLagging(key) {

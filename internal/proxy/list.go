@@ -13,7 +13,7 @@ func (p *Proxy) PaceListing(bucketName string, client object.Client) error {
 
 // List implements object.Store. It charges the page to the flow of PaceListing, and does not wait for that flow.
 func (p *Proxy) List(request object.ListRequest) (object.ListPage, error) {
-	if err := p.operations.waitForTurn(request.Prefix, admission.PriorityListing, listingCost); err != nil {
+	if err := p.operations.waitForAdmission(request.Prefix, admission.PriorityListing, listingCost); err != nil {
 		return object.ListPage{}, err
 	}
 	page, err := p.lister.List(request)

@@ -61,7 +61,7 @@ func (p *Proxy) writeVersion(
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
 		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, key: request.Key, client: request.Client, pendingBytes: marker.Size}
-		if err := p.operations.waitForTurn(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
+		if err := p.operations.waitForAdmission(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
 			return object.Info{}, err
 		}
 	} else if marker.Size > maxInteractiveUpload {
@@ -77,7 +77,7 @@ func (p *Proxy) writeVersion(
 		}
 		defer ticket.Finish()
 	}
-	if budget.IsScarce() && p.cluster.IsUnresponsive(request.Key) {
+	if budget.IsUnderPressure() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
 	}
 	call := writeCalls.Get().(*writeCall)

@@ -17,7 +17,7 @@ type clientLostAtProbe struct {
 	isProbed bool
 }
 
-func (c *clientLostAtProbe) IsDisconnected() bool { return c.isProbed }
+func (c *clientLostAtProbe) IsCanceled() bool { return c.isProbed }
 
 func (c *clientLostAtProbe) PollProbe(*time.Duration) bool {
 	c.isProbed = true

@@ -87,7 +87,7 @@ func (s *sharer) joinRound(key string, run func(*overwriteStreak, *sharedRound) 
 	round.memberCount++
 	position := round.memberCount
 	slot.mutex.Unlock()
-	if !s.waitForTurn(round, position) {
+	if !s.waitForAdmission(round, position) {
 		select {
 		case <-round.done:
 		case <-round.probeOverdue:
@@ -106,8 +106,8 @@ func (s *sharer) joinRound(key string, run func(*overwriteStreak, *sharedRound) 
 	return round.result, round.err
 }
 
-// waitForTurn reports whether the member at position, counted from 1, runs round. If so, round has started.
-func (s *sharer) waitForTurn(round *sharedRound, position int) bool {
+// waitForAdmission reports whether the member at position, counted from 1, runs round. If so, round has started.
+func (s *sharer) waitForAdmission(round *sharedRound, position int) bool {
 	if !s.isForChanges && position > 1 {
 		return false
 	}

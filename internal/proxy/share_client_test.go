@@ -15,7 +15,7 @@ import (
 // constantClient answers every probe, or none.
 type constantClient struct{ isReachable bool }
 
-func (constantClient) IsDisconnected() bool { return false }
+func (constantClient) IsCanceled() bool { return false }
 
 func (constantClient) IsAuthorizationPending() bool { return false }
 

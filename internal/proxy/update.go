@@ -60,7 +60,7 @@ func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 	defer p.operations.release(permit)
 	selfCopy := protocol.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, KeepsAge: request.KeepsAge,
-		Tags: request.Tags, Annex: request.Annex,
+		Tags: request.Tags, ChecksumRegister: request.ChecksumRegister,
 		ComputeHeaders: func(current *protocol.State) (string, error) { return request.ComputeHeaders(buildInfo(current)) },
 	}
 	state, err := selfCopy.Run(executor{p, request.Client})

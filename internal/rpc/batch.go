@@ -123,7 +123,7 @@ func (q *stagingQueue) drainMessages() {
 	data := q.drained.data
 	for index := range q.drained.messages {
 		message := &q.drained.messages[index]
-		draft := draftFrame{data: data[:message.size], isBorrowed: true}
+		draft := pendingFrame{data: data[:message.size], isBorrowed: true}
 		err := message.channel.enqueueMessage(draft, message.receiver, message.token)
 		if err != nil {
 			// The channel may have closed long ago, and then has to be replaced.

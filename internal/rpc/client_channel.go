@@ -52,7 +52,7 @@ func (c *clientChannel) bindRouteLocked(target route) {
 }
 
 // enqueueMessage takes ownership of draft unless it returns an error.
-func (c *clientChannel) enqueueMessage(draft draftFrame, receiver Receiver, token uint32) error {
+func (c *clientChannel) enqueueMessage(draft pendingFrame, receiver Receiver, token uint32) error {
 	connection := c.connection
 	connection.mutex.Lock()
 	err := c.getError()
@@ -90,7 +90,7 @@ func (c *clientChannel) exceedsLimitsLocked(factor int) bool {
 	return c.exceedsSizeLimitLocked(factor) || factor*c.callCount >= c.connection.config.MaxOutstandingCalls || factor*c.connection.calls.countCalls() >= maxCallCount
 }
 
-func (c *clientChannel) appendMessageLocked(draft draftFrame, receiver Receiver, token uint32) {
+func (c *clientChannel) appendMessageLocked(draft pendingFrame, receiver Receiver, token uint32) {
 	connection := c.connection
 	connection.lastUseTick = connection.tick
 	kind, callID := kindNotification, uint64(0)

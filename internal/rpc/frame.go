@@ -74,8 +74,8 @@ type frame struct {
 	payload []byte
 }
 
-// draftFrame is an encoded payload after an unwritten header.
-type draftFrame struct {
+// pendingFrame is an encoded payload after an unwritten header.
+type pendingFrame struct {
 	data []byte
 	// payloadChecksum is valid from minAttachSize bytes of data on.
 	payloadChecksum uint32
@@ -96,16 +96,16 @@ func appendDraft(destination []byte, encoder Encoder) ([]byte, error) {
 }
 
 // encodeDraft runs encoder, which may be nil, in a pooled buffer of at least capacity bytes.
-func encodeDraft(encoder Encoder, capacity int) (draftFrame, error) {
+func encodeDraft(encoder Encoder, capacity int) (pendingFrame, error) {
 	initial := buffer.Get(capacity)
 	data, err := appendDraft(initial[:0], encoder)
 	if &data[0] != &initial[0] {
 		buffer.Put(initial)
 	}
 	if len(data) < minAttachSize || err != nil {
-		return draftFrame{data: data}, err
+		return pendingFrame{data: data}, err
 	}
-	return draftFrame{data: data, payloadChecksum: crc32.Checksum(data[headerSize:], castagnoliTable)}, nil
+	return pendingFrame{data: data, payloadChecksum: crc32.Checksum(data[headerSize:], castagnoliTable)}, nil
 }
 
 // writeHeader writes all fields of frameData but the checksum.
@@ -115,7 +115,7 @@ func writeHeader(frameData []byte, kind frameKind, callID uint64) {
 }
 
 // finishFrame returns the complete frame, as a group of its own.
-func (d draftFrame) finishFrame(kind frameKind, callID uint64) []byte {
+func (d pendingFrame) finishFrame(kind frameKind, callID uint64) []byte {
 	if writeHeader(d.data, kind, callID); len(d.data) < minAttachSize {
 		finishGroup(d.data, 0)
 	} else {

@@ -97,7 +97,7 @@ func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
 }
 
 // encodeDraft takes an expectedSize of 0 as unknown.
-func (l *link) encodeDraft(encoder Encoder, expectedSize int) (draftFrame, error) {
+func (l *link) encodeDraft(encoder Encoder, expectedSize int) (pendingFrame, error) {
 	if expectedSize > 0 {
 		return encodeDraft(encoder, headerSize+expectedSize)
 	}
@@ -110,7 +110,7 @@ func (l *link) encodeDraft(encoder Encoder, expectedSize int) (draftFrame, error
 }
 
 // enqueueLocked queues draft as a frame, and takes ownership of it unless it is borrowed.
-func (l *link) enqueueLocked(draft draftFrame, kind frameKind, callID uint64) {
+func (l *link) enqueueLocked(draft pendingFrame, kind frameKind, callID uint64) {
 	size := len(draft.data)
 	// The capacity condition keeps memory proportional to queuedSize.
 	if !draft.isBorrowed && size >= minAttachSize && 4*size >= cap(draft.data) {

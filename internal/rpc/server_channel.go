@@ -53,7 +53,7 @@ func (c *serverConnection) resolveChannelID(callID uint64) channelID {
 // announceClosedChannel makes the client fail the calls of channel id, and stop using it.
 func (c *serverConnection) announceClosedChannel(id channelID) {
 	c.mutex.Lock()
-	c.enqueueLocked(draftFrame{data: make([]byte, headerSize)}, kindChannelClosed, id.tagCallID(0))
+	c.enqueueLocked(pendingFrame{data: make([]byte, headerSize)}, kindChannelClosed, id.tagCallID(0))
 	c.flushAndUnlock()
 }
 

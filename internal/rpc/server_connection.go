@@ -130,7 +130,7 @@ type serverConnection struct {
 }
 
 // encodeReply returns the reply frame, or a frame that fails the call.
-func (c *serverChannel) encodeReply(encoder Encoder) (draftFrame, frameKind) {
+func (c *serverChannel) encodeReply(encoder Encoder) (pendingFrame, frameKind) {
 	failure := kindReplyQueueFull
 	if c.connection.queuedSize.Load()+c.delayed.size.Load() < int64(c.server.config.MaxQueuedBytes) {
 		draft, err := c.connection.encodeDraft(encoder, 0)
@@ -139,5 +139,5 @@ func (c *serverChannel) encodeReply(encoder Encoder) (draftFrame, frameKind) {
 		}
 		failure = kindReplyTooLarge
 	}
-	return draftFrame{data: make([]byte, headerSize)}, failure
+	return pendingFrame{data: make([]byte, headerSize)}, failure
 }

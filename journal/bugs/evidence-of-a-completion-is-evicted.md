@@ -32,5 +32,5 @@ Complete of a key reads 8 records and repeats its attempt, which copies the part
 **A lead that was refuted.** An attempt with a claimed position does reserve it: `TestEveryAttemptOfACompletionReservesItsPosition`. A change that begins between two attempts sorts above
 both, whether it succeeds or fails, because they are one write.
 
-**Tests.** In the simulator, each with a mutant: `TestInterruptedCompletionOutlivesManyConditionalChanges` and the three after it in `decisions_test.go`, `TestFloorsStayBelowAClaimThatTheFirstSlotLacks`,
+**Tests.** In the simulator, each with a mutant: `TestInterruptedCompletionOutlivesManyConditionalChanges` and the three after it in `decisions_test.go`, `TestWatermarksStayBelowAClaimThatTheFirstSlotLacks`,
 `TestOverwriteAfterAConcurrentResolutionLeavesTheUploadOpen` and `TestResolvedClaimDelaysNoTombstoneAndPermitsARetry`. On real stores: `TestBallotOfAnExpiryHasDecisions`.

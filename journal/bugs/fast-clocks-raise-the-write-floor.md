@@ -16,4 +16,4 @@ A floor that stops at the present time was considered and not built. Reclamation
 **Second fix.** From cluster version 4, a write whose timestamp is over a minute ahead of the servers' time records that time as its [stored time](../stored-time.md), from which expiry counts.
 Its Last-Modified was already the servers' time. That date still validates nothing, which costs a 200 where a 304 would do, and `If-None-Match` is unaffected.
 
-**Tests.** `TestFiveFastClocksPostdateNoLaterPut` and `TestRaisedWriteFloorPostdatesNoAge` in the simulator, and `TestAgeCountsFromTheLastRequestThatStoredTheObject` on real processes.
+**Tests.** `TestFiveFastClocksPostdateNoLaterPut` and `TestRaisedWriteWatermarkPostdatesNoAge` in the simulator, and `TestAgeCountsFromTheLastRequestThatStoredTheObject` on real processes.

@@ -23,4 +23,4 @@ After an interrupted unconditional Complete, an Abort needs all 14 servers. A re
 **What remained** has [its own fix](evidence-of-a-completion-is-evicted.md), which also shortens those 7 days.
 
 **Tests.** `TestInterruptedCompletionTakesEffectBeforeALaterChange`, `TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey`, `TestMarkerOnAStoppedServerExcludesAbort` and `decisions_test.go` in the simulator, each with a mutant;
-`TestFloorsStayBelowTheClaimOfAnUpload` on real stores; `TestUploadWithAnUnknownOutcomeKeepsItsParts`.
+`TestWatermarksStayBelowTheClaimOfAnUpload` on real stores; `TestUploadWithAnUnknownOutcomeKeepsItsParts`.

@@ -15,4 +15,4 @@ Readers apply it to the headers. Making both updates of a self-copy conditional 
 
 **Cost.** A new flag in the state ID on disk and on the wire, written from cluster version 3, and 16 bytes more in each state ID in memory. The number of rounds is unchanged.
 
-**Tests.** `TestSelfCopyKeepsTheDateOfAConcurrentOne`, `TestSelfCopyKeepsTheAnnexOfAConcurrentOne` and `TestFailedSelfCopyUndoesNoLaterAnnex` in the simulator, whose check of the voters now includes the date; `TestHeadersTakeTheLaterDateAndTheAnnex`.
+**Tests.** `TestSelfCopyKeepsTheDateOfAConcurrentOne`, `TestSelfCopyKeepsTheChecksumRegisterOfAConcurrentOne` and `TestFailedSelfCopyUndoesNoLaterChecksumRegister` in the simulator, whose check of the voters now includes the date; `TestHeadersTakeTheLaterDateAndTheChecksumRegister`.

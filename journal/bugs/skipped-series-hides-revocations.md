@@ -18,4 +18,4 @@ The upgrade's snapshot repairs a log that already has a gap. A series that an ea
 
 **Cost.** A series cannot begin while the snapshot's partition refuses writes.
 
-**Tests.** `TestRevocationAfterSeveralAcceptedLossesReachesEveryCopy`, `TestCheckpointOfAnOlderForcedResumeReachesCopiesOfEverySeries`.
+**Tests.** `TestRevocationAfterSeveralAcceptedLossesReachesEveryCopy`, `TestCheckpointOfAnOlderForcedResumeReachesCopiesOfEveryTerm`.

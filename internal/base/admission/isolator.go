@@ -45,14 +45,14 @@ type Ticket struct {
 func (i *Isolator) Admit(request Request) (Ticket, error) { return i.AdmitWhileConnected(request, nil) }
 
 // Client is the sender of a request.
-type Client interface{ IsDisconnected() bool }
+type Client interface{ IsCanceled() bool }
 
 // AdmitWhileConnected is Admit, but returns ErrExpired for any waiting request once client, which may be nil, has left.
 func (i *Isolator) AdmitWhileConnected(request Request, client Client) (Ticket, error) {
 	f := i.getOrCreateFlow(request)
 	ticket := Ticket{f.chooseStripe(), request.getCost()}
 	ticket.stripe.pendingCost.Add(ticket.cost)
-	err := f.waitForTurn(request, client)
+	err := f.waitForAdmission(request, client)
 	if err != nil {
 		ticket.Cancel()
 	}

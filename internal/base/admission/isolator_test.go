@@ -207,11 +207,11 @@ func TestPacerRefusesOnlyRequestsThatHaveNotStarted(t *testing.T) {
 		p := newPacer(1)
 		var requests sync.WaitGroup
 		for range 10 {
-			requests.Go(func() { assert.NoError(t, p.waitForTurn(Request{HasStarted: true}, nil)) })
+			requests.Go(func() { assert.NoError(t, p.waitForAdmission(Request{HasStarted: true}, nil)) })
 		}
 		synctest.Wait()
 		start := time.Now()
-		assert.ErrorIs(t, p.waitForTurn(Request{}, nil), ErrExpired)
+		assert.ErrorIs(t, p.waitForAdmission(Request{}, nil), ErrExpired)
 		assert.Equal(t, pacingTimeout, time.Since(start))
 		requests.Wait()
 		assert.InDelta(t, 9*time.Second, time.Since(start), float64(maxPacingCredit))

@@ -31,9 +31,9 @@ func newPacer(rate int64) *pacer {
 
 func (p *pacer) hasWaiters() bool { return len(p.turn) > 0 }
 
-// waitForTurn cannot fail if request.HasStarted is set and client, which may be nil, stays. Only the oldest waiter checks its
+// waitForAdmission cannot fail if request.HasStarted is set and client, which may be nil, stays. Only the oldest waiter checks its
 // client: one that has left is not charged, so those behind it follow at once.
-func (p *pacer) waitForTurn(request Request, client Client) error {
+func (p *pacer) waitForAdmission(request Request, client Client) error {
 	if !p.hasWaiters() && p.tryStart(request.getCost()) == 0 {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (p *pacer) waitForTurn(request Request, client Client) error {
 		return ErrExpired
 	}
 	defer func() { <-p.turn }()
-	for client == nil || !client.IsDisconnected() {
+	for client == nil || !client.IsCanceled() {
 		delay := p.tryStart(request.getCost())
 		if delay == 0 {
 			return nil

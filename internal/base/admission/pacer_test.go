@@ -12,18 +12,18 @@ import (
 
 type leavingClient struct{ departure time.Time }
 
-func (c leavingClient) IsDisconnected() bool { return time.Now().After(c.departure) }
+func (c leavingClient) IsCanceled() bool { return time.Now().After(c.departure) }
 
 func TestWaitersWhoseClientsHaveLeftDelayNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, start, request := newPacer(1), time.Now(), Request{HasStarted: true}
-		require.NoError(t, p.waitForTurn(request, nil))
+		require.NoError(t, p.waitForAdmission(request, nil))
 		var waiters sync.WaitGroup
 		for range 100 {
-			waiters.Go(func() { assert.ErrorIs(t, p.waitForTurn(request, leavingClient{start}), ErrExpired) })
+			waiters.Go(func() { assert.ErrorIs(t, p.waitForAdmission(request, leavingClient{start}), ErrExpired) })
 		}
 		synctest.Wait()
-		require.NoError(t, p.waitForTurn(request, leavingClient{start.Add(time.Hour)}))
+		require.NoError(t, p.waitForAdmission(request, leavingClient{start.Add(time.Hour)}))
 		waiters.Wait()
 		require.Equal(t, time.Second, time.Since(start))
 	})

@@ -62,7 +62,7 @@ func (u *usage) addTenantCost(tenant Tenant, cost int64) {
 	second.Add(cost)
 }
 
-func (u *usage) hasRoom(tenant Tenant, limit int64) bool {
+func (u *usage) hasCapacity(tenant Tenant, limit int64) bool {
 	return u.getTenantCost(tenant) < tenantFactor*(limit-u.used.Load())
 }
 
@@ -135,10 +135,10 @@ func (s *Semaphore) GetWaiterCount() int64 { return s.waiterCount.Load() }
 // isWithinShares ignores the cost of request, since cheap requests would otherwise starve the others.
 func (s *Semaphore) isWithinShares(request *Request) bool {
 	capacity := s.capacity.Load()
-	if share := s.config.Shares[request.Priority]; share > 0 && !s.byPriority[request.Priority].hasRoom(request.Tenant, int64(share*float64(capacity))) {
+	if share := s.config.Shares[request.Priority]; share > 0 && !s.byPriority[request.Priority].hasCapacity(request.Tenant, int64(share*float64(capacity))) {
 		return false
 	}
-	return s.total.hasRoom(request.Tenant, capacity)
+	return s.total.hasCapacity(request.Tenant, capacity)
 }
 
 func (s *Semaphore) takeCapacity(request *Request) bool {

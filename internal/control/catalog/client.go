@@ -9,15 +9,15 @@ import (
 
 type clientKey struct{}
 
-// WithClient returns a context with which each attempt of a change fails with object.ErrAbandoned once isDisconnected
-// returns true. Only the goroutine of the change calls isDisconnected. The steps after a commit need no client.
-func WithClient(ctx context.Context, isDisconnected func() bool) context.Context {
-	return context.WithValue(ctx, clientKey{}, isDisconnected)
+// WithClient returns a context with which each attempt of a change fails with object.ErrAbandoned once isCanceled
+// returns true. Only the goroutine of the change calls isCanceled. The steps after a commit need no client.
+func WithClient(ctx context.Context, isCanceled func() bool) context.Context {
+	return context.WithValue(ctx, clientKey{}, isCanceled)
 }
 
 // CheckClient returns object.ErrAbandoned if ctx has a client that has disconnected.
 func CheckClient(ctx context.Context) error {
-	if isDisconnected, hasClient := ctx.Value(clientKey{}).(func() bool); hasClient && isDisconnected() {
+	if isCanceled, hasClient := ctx.Value(clientKey{}).(func() bool); hasClient && isCanceled() {
 		return object.ErrAbandoned
 	}
 	return nil

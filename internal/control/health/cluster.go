@@ -20,8 +20,9 @@ type Cluster struct {
 type Partition struct {
 	// Counted holds the slots whose servers work and have joined.
 	Counted protocol.SlotSet
-	// Voters and Witnesses are as in protocol.HasCurrentQuorum.
-	Voters, Witnesses protocol.SlotSet
+	// Voters and NonEmptyReplicas are as in protocol.HasCurrentQuorum.
+	Voters           protocol.SlotSet
+	NonEmptyReplicas protocol.SlotSet `json:"Witnesses"`
 	// Writable holds the slots whose acknowledgement a write can get and count.
 	Writable protocol.SlotSet
 	// Complete holds the voters that have the home fragment of every version that they know to be committed.
@@ -149,7 +150,7 @@ func (p *Partition) applySlot(slot protocol.Slot, report *SlotReport, n *Node) {
 	isVoter := report.ReplicaState == protocol.ReplicaVoter
 	p.isReported = true
 	addIf(&p.Counted, n.IsWorking() && report.ReplicaState != protocol.ReplicaJoining)
-	countVote(slot, report.ReplicaState, &p.Voters, &p.Witnesses)
+	countVote(slot, report.ReplicaState, &p.Voters, &p.NonEmptyReplicas)
 	addIf(&p.Writable, p.Counted.Contains(slot) && n.Condition != ConditionFull)
 	addIf(&p.Complete, isVoter && !report.LacksFragments)
 	addIf(&p.Unsettled, report.UnsettledKeyCount > 0)
@@ -173,7 +174,9 @@ func (p *Partition) IsUnavailable() bool {
 }
 
 // HasQuorum reports whether the slots can establish the current state of a key, as catch-up requires too.
-func (p *Partition) HasQuorum() bool { return protocol.HasCurrentQuorum(p.Voters, p.Witnesses, true) }
+func (p *Partition) HasQuorum() bool {
+	return protocol.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas, true)
+}
 
 // countMissingFragments estimates from above: it counts every key for a slot that does not vote.
 func (p *Partition) countMissingFragments() int64 {

@@ -137,17 +137,17 @@ func TestFormerHolderIsNeededUntilItIsUnlisted(t *testing.T) {
 func TestDrainWithoutDestinationIsNotFinished(t *testing.T) {
 	m := buildTestMap(t, 14)
 	m.Nodes[3].State = placement.StateDraining
-	count, obstacle := Assess(m, newHealthyProbes(m)).CountRemainingSlots()
+	count, blockingReason := Assess(m, newHealthyProbes(m)).CountRemainingSlots()
 	require.Equal(t, 64, count)
-	require.Contains(t, obstacle, "64 slots of storage-3")
+	require.Contains(t, blockingReason, "64 slots of storage-3")
 
 	// The only spare has taken a slot of the draining server before another holder died.
 	require.NoError(t, m.AddNodes([]placement.Node{{Name: "spare", Address: "spare.invalid:1"}}))
 	slot, _ := m.Partitions[0].FindSlot(4)
 	m.Partitions[0].ChangeHolder(slot, 15)
 	m.Nodes[0].State = placement.StateDead
-	_, obstacle = Assess(m, newHealthyProbes(m)).CountRemainingSlots()
-	require.Contains(t, obstacle, "add a node")
+	_, blockingReason = Assess(m, newHealthyProbes(m)).CountRemainingSlots()
+	require.Contains(t, blockingReason, "add a node")
 }
 
 func FuzzDecodeReport(f *testing.F) {

@@ -32,13 +32,13 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 	}
 	for _, candidate := range holders {
 		version := candidate.State.ID.Version
-		var voters, witnesses protocol.SlotSet
+		var voters, nonEmptyReplicas protocol.SlotSet
 		for index, holder := range holders {
 			if holder.State.ID.Version.Compare(version) <= 0 {
-				countVote(protocol.Slot(index), max(holder.ReplicaState, holder.Abstention), &voters, &witnesses)
+				countVote(protocol.Slot(index), max(holder.ReplicaState, holder.Abstention), &voters, &nonEmptyReplicas)
 			}
 		}
-		isCurrent := protocol.HasCurrentQuorum(voters, witnesses, true)
+		isCurrent := protocol.HasCurrentQuorum(voters, nonEmptyReplicas, true)
 		if condition.HasQuorum = condition.HasQuorum || isCurrent; version.Compare(confirmed.Version) < 0 {
 			continue
 		}
@@ -55,9 +55,9 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 	return condition
 }
 
-func countVote(slot protocol.Slot, state protocol.ReplicaState, voters, witnesses *protocol.SlotSet) {
+func countVote(slot protocol.Slot, state protocol.ReplicaState, voters, nonEmptyReplicas *protocol.SlotSet) {
 	if state <= protocol.ReplicaStale {
-		witnesses.Add(slot)
+		nonEmptyReplicas.Add(slot)
 	}
 	if state == protocol.ReplicaVoter {
 		voters.Add(slot)

@@ -68,11 +68,11 @@ func (c *Cluster) FormatAwaitedServers(partition protocol.PartitionID) string {
 	}), nil)
 }
 
-// SelectNewWitnesses returns the fewest empty slots that give the partition a quorum as witnesses. Each
+// SelectNewNonEmptyReplicas returns the fewest empty slots that give the partition a quorum as non-empty replicas. Each
 // quorum then includes all servers that have kept their disks, so whatever one of them knows stays current.
-func (p *Partition) SelectNewWitnesses() (selected protocol.SlotSet) {
-	for slot := range (p.Counted &^ p.Witnesses).All() {
-		if !protocol.HasCurrentQuorum(p.Voters, p.Witnesses|selected, true) {
+func (p *Partition) SelectNewNonEmptyReplicas() (selected protocol.SlotSet) {
+	for slot := range (p.Counted &^ p.NonEmptyReplicas).All() {
+		if !protocol.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas|selected, true) {
 			selected.Add(slot)
 		}
 	}

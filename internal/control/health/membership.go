@@ -11,7 +11,7 @@ import (
 
 // CountRemainingSlots returns an estimate that is 0 exactly when every slot is on its final server with its
 // fragments, and why the planner cannot get there, if it cannot. It costs more than Summarize.
-func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
+func (c *Cluster) CountRemainingSlots() (count int, blockingReason string) {
 	isLeaving := func(n *Node) bool { return n.State != placement.StateActive && n.Slots > 0 }
 	plannedCount, leavingCount, formerCount, activeCount := c.Map.EstimateRemainingSlots(c.FindFullNodes()), 0, 0, 0
 	for index := range c.Nodes {
@@ -24,14 +24,14 @@ func (c *Cluster) CountRemainingSlots() (count int, obstacle string) {
 	}
 	// With too few servers a dead holder stays, and its partition never releases its former holders.
 	if (plannedCount == 0 || activeCount < protocol.SlotCount) && leavingCount > 0 {
-		obstacle = fmt.Sprintf("no active server can take the %d slots of %s: add a node", leavingCount, c.formatNames(isLeaving))
+		blockingReason = fmt.Sprintf("no active server can take the %d slots of %s: add a node", leavingCount, c.formatNames(isLeaving))
 		if names := c.formatNames(func(n *Node) bool {
 			return n.State == placement.StateDead || n.State == placement.StateActive && n.Condition == ConditionFull
 		}); names != "" && activeCount >= protocol.SlotCount {
-			obstacle += ". A drain also waits for full or dead servers whose failure domains it needs: restore, drain or replace " + names
+			blockingReason += ". A drain also waits for full or dead servers whose failure domains it needs: restore, drain or replace " + names
 		}
 	}
-	return max(plannedCount, leavingCount+formerCount), obstacle
+	return max(plannedCount, leavingCount+formerCount), blockingReason
 }
 
 // AdvanceMap is one step of the controller on m, which may be newer than c.Map. A dead server that works

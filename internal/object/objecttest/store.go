@@ -295,7 +295,7 @@ func (s *Store) Delete(key string, client object.Client) error {
 	return s.deleteRecord("Delete", key, nil)
 }
 
-func isAbandoned(client object.Client) bool { return client != nil && client.IsDisconnected() }
+func isAbandoned(client object.Client) bool { return client != nil && client.IsCanceled() }
 
 // DeleteIf implements object.Store.
 func (s *Store) DeleteIf(key string, condition object.Condition, _ object.Client) error {

@@ -83,7 +83,7 @@ func (r *Recovery) continueCatchUp(p *protocol.Partition) error {
 
 // selectSources returns the peers to scan to their end: VoteQuorum voters if there are that many.
 func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.SlotSet, hasQuorum bool) {
-	var voters, witnesses protocol.SlotSet
+	var voters, nonEmptyReplicas protocol.SlotSet
 	// Starting behind the server's own slot spreads simultaneous catch-ups over the peers.
 	for offset := range protocol.Slot(protocol.SlotCount) {
 		slot := (p.Slot + offset) % protocol.SlotCount
@@ -92,18 +92,18 @@ func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.Sl
 				voters.Add(slot)
 			}
 			if scan.replicaState <= protocol.ReplicaStale {
-				witnesses.Add(slot)
+				nonEmptyReplicas.Add(slot)
 			}
 		}
 	}
 	if protocol.HasCurrentQuorum(voters, 0, false) {
 		return voters, true
 	}
-	sources = witnesses
+	sources = nonEmptyReplicas
 	if p.ReplicaState == protocol.ReplicaStale {
-		witnesses.Add(p.Slot)
+		nonEmptyReplicas.Add(p.Slot)
 	}
-	return sources, protocol.HasCurrentQuorum(voters, witnesses, c.asked|1<<p.Slot == protocol.AllSlots)
+	return sources, protocol.HasCurrentQuorum(voters, nonEmptyReplicas, c.asked|1<<p.Slot == protocol.AllSlots)
 }
 
 // selectFeedSources keeps the previous choice while that is among sources, because a new one starts over.
@@ -111,7 +111,7 @@ func (r *Recovery) selectFeedSources(p *protocol.Partition, sources protocol.Slo
 	c := &r.catchUp
 	needsAll := false
 	for slot := range sources.All() {
-		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every witness")
+		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every non-empty replica")
 	}
 	if c.feedSources &= sources; needsAll {
 		c.feedSources = sources

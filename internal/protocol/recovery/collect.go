@@ -16,8 +16,10 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 		return nil
 	}
 	records, more, err := r.host.ListReclaimable(0, highest, protocol.MaxScanEntries)
-	if !mutation.IsDisabled("tombstones are reclaimed only below the reclaim floor") {
-		records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.GetReclaimTimestamp().Compare(p.Floors.Reclaim) > 0 })
+	if !mutation.IsDisabled("tombstones are reclaimed only below the reclaim watermark") {
+		records = slices.DeleteFunc(records, func(record protocol.Record) bool {
+			return record.GetReclaimTimestamp().Compare(p.Watermarks.Reclaim) > 0
+		})
 	}
 	if err != nil || len(records) == 0 {
 		return err
@@ -27,7 +29,7 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	for i := range records {
 		timestamp, sequence = timestamp.Max(records[i].GetReclaimTimestamp()), max(sequence, records[i].Sequence)
 	}
-	if err := r.raiseMarkerFloor(p, timestamp); err != nil {
+	if err := r.raiseMarkerWatermark(p, timestamp); err != nil {
 		return err
 	}
 	if hasWrite, err := r.hasUnconfirmedFirstWrite(); hasWrite || err != nil {

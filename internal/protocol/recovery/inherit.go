@@ -17,7 +17,7 @@ var errPredecessorLost = errors.New("a predecessor restarted or did not reply wh
 type inheritance struct {
 	epoch  protocol.Epoch
 	isDone bool
-	// preparedSequence is how far the local records are free of leftover markers, until isPrepared.
+	// preparedSequence is how far the local records are free of markers of an earlier assignment, until isPrepared.
 	preparedSequence uint64
 	isPrepared       bool
 	// scans holds the predecessors that have pages left.
@@ -49,15 +49,15 @@ func (r *Recovery) beginInheritance(p *protocol.Partition) error {
 	if err := r.scanNodes(p, calls, nil); err != nil {
 		return err
 	}
-	next, hasWitness := inheritance{epoch: p.Assignment.Epoch}, p.WasWitness
+	next, hasNonEmptyReplica := inheritance{epoch: p.Assignment.Epoch}, p.WasNonEmpty
 	for _, call := range calls {
 		if call.Reply == nil {
 			return nil
 		}
-		hasWitness = hasWitness || call.Reply.WasWitness
+		hasNonEmptyReplica = hasNonEmptyReplica || call.Reply.WasNonEmpty
 		next.scans = append(next.scans, predecessorScan{node: call.Node, boot: call.Reply.Clock.Boot})
 	}
-	if !hasWitness && !mutation.IsDisabled("no slot is inherited from a wiped disk") {
+	if !hasNonEmptyReplica && !mutation.IsDisabled("no slot is inherited from a wiped disk") {
 		return nil
 	}
 	// A voter may neither lose a marker nor gain one that could be from an old disk.
@@ -77,12 +77,12 @@ func (r *Recovery) continueInheritance(p *protocol.Partition) error {
 	if len(s.scans) > 0 {
 		return r.mergePredecessor(p, &s.scans[0])
 	}
-	err := r.updateView(p, func(view *protocol.Partition) { *view = *view.BecomeWitness() })
+	err := r.updateView(p, func(view *protocol.Partition) { *view = *view.BecomeNonEmptyReplica() })
 	s.isDone = err == nil
 	return err
 }
 
-// prepareInheritance removes the leftover markers, which a witness would report like a restored disk, and lets
+// prepareInheritance removes the markers of an earlier assignment, which a non-empty replica would report like a restored disk, and lets
 // the server count as stale on the keys that catch-up could not resolve.
 func (r *Recovery) prepareInheritance(p *protocol.Partition) error {
 	s := &r.inheritance
@@ -93,7 +93,7 @@ func (r *Recovery) prepareInheritance(p *protocol.Partition) error {
 	var changes []Change
 	for i := range records {
 		record := &records[i]
-		if r.isLeftover(p, record) && !mutation.IsDisabled("a witness has no leftover markers") {
+		if r.isFromEarlierAssignment(p, record) && !mutation.IsDisabled("a non-empty replica has no markers of an earlier assignment") {
 			changes = append(changes, r.newMarkerRemoval(record.Key, &record.State))
 		}
 		if record.Abstention > protocol.ReplicaStale {
@@ -124,10 +124,10 @@ func (r *Recovery) mergePredecessor(p *protocol.Partition, scan *predecessorScan
 	var changes []Change
 	for i := range reply.Entries {
 		entry := &reply.Entries[i]
-		if entry.Abstention >= protocol.ReplicaEmpty && reply.WasWitness {
+		if entry.Abstention >= protocol.ReplicaEmpty && reply.WasNonEmpty {
 			changes = append(changes, newAbstention(entry.Key, protocol.ReplicaEmpty))
 		}
-		if entry.State.Marker != nil && !p.Assignment.IsLeftover(p.Slot, scan.node, entry.JoinEpoch) {
+		if entry.State.Marker != nil && !p.Assignment.IsFromEarlierAssignment(p.Slot, scan.node, entry.JoinEpoch) {
 			commit := protocol.Mutation{Kind: protocol.MutationCommit, State: entry.State, Confirmed: entry.Confirmed, JoinEpoch: p.GetJoinEpoch()}
 			changes = append(changes, Change{entry.Key, commit})
 		}

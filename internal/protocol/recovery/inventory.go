@@ -33,8 +33,8 @@ type serverReport struct {
 	clock        protocol.Instant
 	// reclaimed is that of the latest reply, and so not older than any entry.
 	reclaimed protocol.DataTimestamp
-	// markerFloor is that of the first reply, and so not newer than any entry.
-	markerFloor protocol.DataTimestamp
+	// markerWatermark is that of the first reply, and so not newer than any entry.
+	markerWatermark protocol.DataTimestamp
 	// deadline is the end of the query's validity on the server's clock.
 	deadline protocol.Instant
 	// registrations is that of the latest reply, and so not older than any entry.
@@ -153,7 +153,7 @@ func (s *serverReport) recordReply(call *ScanCall, now, deadline time.Duration) 
 	if s.clock.Boot == 0 {
 		var clock protocol.PeerClock
 		clock.Observe(reply.Clock, now, now)
-		s.clock, s.deadline, s.markerFloor = reply.Clock, clock.Translate(deadline), reply.MarkerFloor
+		s.clock, s.deadline, s.markerWatermark = reply.Clock, clock.Translate(deadline), reply.MarkerWatermark
 	}
 	s.entries, s.replicaState = append(s.entries, reply.Entries...), max(s.replicaState, reply.ReplicaState)
 	s.reclaimed, s.registrations = reply.Reclaimed, reply.Registrations
@@ -201,7 +201,7 @@ func (s *inventoryQuery) getKeyInventory(index int) *keyInventory {
 	f := &keyInventory{key: s.keys[index], query: s}
 	for slot, report := range s.holders {
 		if report != nil {
-			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, report.reclaimed, report.markerFloor, &report.entries[index])
+			f.AddHolder(report.node, protocol.Slot(slot), report.replicaState, report.reclaimed, report.markerWatermark, &report.entries[index])
 		}
 	}
 	for _, report := range s.sources {

@@ -33,21 +33,21 @@ func (r *Recovery) join(p *protocol.Partition) error {
 	if !isEstablished() {
 		return errEpochNotEstablished
 	}
-	hasEmptyKeys, err := r.removeUnconfirmedLeftovers(p)
+	hasEmptyKeys, err := r.removeUnconfirmedEarlierMarkers(p)
 	if err != nil {
 		return err
 	}
 	r.delayCatchUp()
 	return r.updateView(p, func(view *protocol.Partition) {
 		// Later, those abstentions could not be told from the ones that inheriting the slot may lift.
-		view.WasWitness = view.WasWitness && (view.HasRejoined || !hasEmptyKeys)
-		view.ReplicaState, view.HasRejoined = protocol.ReplicaEmpty, view.WasWitness
+		view.WasNonEmpty = view.WasNonEmpty && (view.HasRejoined || !hasEmptyKeys)
+		view.ReplicaState, view.HasRejoined = protocol.ReplicaEmpty, view.WasNonEmpty
 	})
 }
 
-// removeUnconfirmedLeftovers keeps the marker of a failed write from returning after the holders have
+// removeUnconfirmedEarlierMarkers keeps the marker of a failed write from returning after the holders have
 // begun to collect its fragments. It reports whether the server counts as empty on any key.
-func (r *Recovery) removeUnconfirmedLeftovers(p *protocol.Partition) (hasEmptyKeys bool, err error) {
+func (r *Recovery) removeUnconfirmedEarlierMarkers(p *protocol.Partition) (hasEmptyKeys bool, err error) {
 	var records []protocol.Record
 	for after, more := uint64(0), true; more && err == nil; {
 		if records, more, err = r.host.ListBacklog(after, protocol.MaxScanEntries); err != nil {
@@ -57,7 +57,7 @@ func (r *Recovery) removeUnconfirmedLeftovers(p *protocol.Partition) (hasEmptyKe
 		for i := range records {
 			record := &records[i]
 			after, hasEmptyKeys = record.Sequence, hasEmptyKeys || record.Abstention >= protocol.ReplicaEmpty
-			if r.isLeftover(p, record) && !record.Confirmed.Covers(&record.State.ID) && !mutation.IsDisabled("a new holder removes its unconfirmed leftover markers") {
+			if r.isFromEarlierAssignment(p, record) && !record.Confirmed.Covers(&record.State.ID) && !mutation.IsDisabled("a new holder removes its unconfirmed markers of an earlier assignment") {
 				changes = append(changes, r.newMarkerRemoval(record.Key, &record.State))
 			}
 		}
@@ -66,8 +66,8 @@ func (r *Recovery) removeUnconfirmedLeftovers(p *protocol.Partition) (hasEmptyKe
 	return hasEmptyKeys, err
 }
 
-func (r *Recovery) isLeftover(p *protocol.Partition, record *protocol.Record) bool {
-	return record.State.Marker != nil && p.Assignment.IsLeftover(p.Slot, r.host.GetNodeID(), record.JoinEpoch)
+func (r *Recovery) isFromEarlierAssignment(p *protocol.Partition, record *protocol.Record) bool {
+	return record.State.Marker != nil && p.Assignment.IsFromEarlierAssignment(p.Slot, r.host.GetNodeID(), record.JoinEpoch)
 }
 
 // joinCheck is the search of a voter in a joining slot for keys on which it counts as empty.

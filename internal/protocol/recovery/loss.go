@@ -13,12 +13,12 @@ func AcceptLoss(host Host, epoch protocol.Epoch) error {
 	isCurrent := false
 	err := host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition {
 		if isCurrent = p != nil && p.IsHolder && p.CheckEpoch(epoch) == nil; isCurrent && p.ReplicaState == protocol.ReplicaEmpty {
-			return p.BecomeWitness()
+			return p.BecomeNonEmptyReplica()
 		}
-		// The marker floor does not cover the keys on which the server has counted as empty.
-		if isCurrent && !p.MarkerFloor.IsZero() {
+		// The marker watermark does not cover the keys on which the server has counted as empty.
+		if isCurrent && !p.MarkerWatermark.IsZero() {
 			lowered := *p
-			lowered.MarkerFloor = protocol.DataTimestamp{}
+			lowered.MarkerWatermark = protocol.DataTimestamp{}
 			return &lowered
 		}
 		return p

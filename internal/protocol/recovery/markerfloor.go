@@ -7,7 +7,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// A voter raises Partition.MarkerFloor to its Floors.Reclaim, at or below which no absent key can become live. It has
+// A voter raises Partition.MarkerWatermark to its Watermarks.Reclaim, at or below which no absent key can become live. It has
 // every complete state. Any other committed state is in the backlog of one of VoteQuorum voters, so it compares those
 // backlogs with its records. Its own is among them, because that has its abstentions.
 
@@ -15,17 +15,17 @@ import (
 type markerCheck struct {
 	nextStart time.Duration
 	epoch     protocol.Epoch
-	floor     protocol.DataTimestamp
+	watermark protocol.DataTimestamp
 	// pending holds the voters with a further page, which starts at next and is valid only in the boot of next.Cursor.
 	pending protocol.SlotSet
 	next    [protocol.SlotCount]protocol.ScanResume
 }
 
-// raiseMarkerFloor compares one page of each backlog, if the marker floor is below timestamp and can rise.
-func (r *Recovery) raiseMarkerFloor(p *protocol.Partition, timestamp protocol.DataTimestamp) error {
+// raiseMarkerWatermark compares one page of each backlog, if the marker watermark is below timestamp and can rise.
+func (r *Recovery) raiseMarkerWatermark(p *protocol.Partition, timestamp protocol.DataTimestamp) error {
 	c := &r.repair.markers
 	if c.pending == 0 || c.epoch != p.Assignment.Epoch {
-		if !p.CanRaiseMarkerFloor(timestamp) || r.host.Now().Uptime < c.nextStart {
+		if !p.CanRaiseMarkerWatermark(timestamp) || r.host.Now().Uptime < c.nextStart {
 			return nil
 		}
 		if err := r.beginMarkerCheck(p); err != nil || c.pending == 0 {
@@ -41,13 +41,13 @@ func (r *Recovery) raiseMarkerFloor(p *protocol.Partition, timestamp protocol.Da
 		return nil
 	}
 	c.nextStart = 0
-	return r.updateView(p, func(view *protocol.Partition) { view.MarkerFloor = c.floor })
+	return r.updateView(p, func(view *protocol.Partition) { view.MarkerWatermark = c.watermark })
 }
 
 // beginMarkerCheck leaves markerCheck.pending empty if too few voters reply.
 func (r *Recovery) beginMarkerCheck(p *protocol.Partition) error {
 	c := &r.repair.markers
-	*c = markerCheck{nextStart: r.host.Now().Uptime + getFloorInterval(r.timing), epoch: p.Assignment.Epoch, floor: p.Floors.Reclaim}
+	*c = markerCheck{nextStart: r.host.Now().Uptime + getWatermarkInterval(r.timing), epoch: p.Assignment.Epoch, watermark: p.Watermarks.Reclaim}
 	probes, err := r.probeSlots(p, protocol.AllSlots)
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (r *Recovery) beginMarkerCheck(p *protocol.Partition) error {
 	return nil
 }
 
-// compareBacklogs reports whether the server lacks no marker of the next pages that the floor would cover.
+// compareBacklogs reports whether the server lacks no marker of the next pages that the watermark would cover.
 func (r *Recovery) compareBacklogs(p *protocol.Partition) (hasAll bool, _ error) {
 	c := &r.repair.markers
 	var requests [protocol.SlotCount]protocol.ScanRequest
@@ -83,7 +83,7 @@ func (r *Recovery) compareBacklogs(p *protocol.Partition) (hasAll bool, _ error)
 			c.pending.Remove(slot)
 		}
 		for i := range reply.Entries {
-			if mayLack, err := r.mayLackMarker(&reply.Entries[i], c.floor); mayLack || err != nil {
+			if mayLack, err := r.mayLackMarker(&reply.Entries[i], c.watermark); mayLack || err != nil {
 				return false, err
 			}
 		}
@@ -91,12 +91,12 @@ func (r *Recovery) compareBacklogs(p *protocol.Partition) (hasAll bool, _ error)
 	return true, nil
 }
 
-// mayLackMarker reports whether the key of entry may have a current live version at or below floor, while the server
+// mayLackMarker reports whether the key of entry may have a current live version at or below watermark, while the server
 // has no marker or only an older tombstone.
-func (r *Recovery) mayLackMarker(entry *protocol.ScanEntry, floor protocol.DataTimestamp) (bool, error) {
+func (r *Recovery) mayLackMarker(entry *protocol.ScanEntry, watermark protocol.DataTimestamp) (bool, error) {
 	isVote := entry.Abstention == protocol.ReplicaVoter
-	if isVote && (entry.Confirmed.Version.Timestamp.Compare(floor) > 0 || entry.IsConfirmed() && !entry.State.IsLive()) ||
-		mutation.IsDisabled("the marker floor waits for the markers in the backlogs") {
+	if isVote && (entry.Confirmed.Version.Timestamp.Compare(watermark) > 0 || entry.IsConfirmed() && !entry.State.IsLive()) ||
+		mutation.IsDisabled("the marker watermark waits for the markers in the backlogs") {
 		return false, nil
 	}
 	local, err := r.host.GetKey(entry.Key)

@@ -80,7 +80,7 @@ type Recovery struct {
 	move        moveState
 	drop        dropState
 	inheritance inheritance
-	floors      floorRound
+	watermarks  watermarkRound
 }
 
 // NewRecovery returns the Recovery of a partition. Its steps must not overlap.
@@ -150,7 +150,7 @@ func (r *Recovery) continueAsVoter(p *protocol.Partition) error {
 	if err := r.continueRepair(p); err != nil {
 		return err
 	}
-	return errors.Join(r.checkChangingKeys(p), r.advanceFloors(p), r.raiseMarkerFloor(p, p.Reclaimed), r.reclaimTombstones(p), r.checkClean(p))
+	return errors.Join(r.checkChangingKeys(p), r.advanceWatermarks(p), r.raiseMarkerWatermark(p, p.Reclaimed), r.reclaimTombstones(p), r.checkClean(p))
 }
 
 // updateView lets update change a copy of the published view, unless the epoch has changed since p was loaded.

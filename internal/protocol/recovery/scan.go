@@ -31,7 +31,7 @@ func fillScanReply(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	}
 	err := AdoptAssignment(host, &request.Assignment)
 	if err == nil {
-		err = mergeFloors(host, request.Floors)
+		err = mergeWatermarks(host, request.Watermarks)
 	}
 	if err != nil {
 		return answerAsSource(host, request, reply, err)
@@ -71,16 +71,16 @@ func reportEntries(host LocalHost, request *protocol.ScanRequest, reply *protoco
 	if err := listEntries(host, request, cursor, &entryPage{reply: reply, view: before}); err != nil {
 		return err
 	}
-	// The replica state and the marker floor must not be newer than the entries, and the other fields not older.
+	// The replica state and the marker watermark must not be newer than the entries, and the other fields not older.
 	after := host.GetPartition()
 	reply.Assignment, reply.ReplicaState = after.Assignment, max(before.ReplicaState, after.ReplicaState)
 	reply.ReplicaState = host.GetMemory().LimitReplicaState(reply.ReplicaState, before.Assignment.Epoch)
 	if len(request.Keys) > 0 {
 		reply.Registrations = host.GetMemory().GetRegistrations(host.Now().Uptime)
 	}
-	reply.Reclaimed, reply.Floors, reply.MissedTombstones = after.Reclaimed, after.Floors, cursor < after.ReclaimedSequence
-	reply.MarkerFloor = before.MarkerFloor
-	reply.WasWitness, reply.IsClean = after.WasWitness, host.GetCleanEpoch() == after.Assignment.Epoch
+	reply.Reclaimed, reply.Watermarks, reply.MissedTombstones = after.Reclaimed, after.Watermarks, cursor < after.ReclaimedSequence
+	reply.MarkerWatermark = before.MarkerWatermark
+	reply.WasNonEmpty, reply.IsClean = after.WasNonEmpty, host.GetCleanEpoch() == after.Assignment.Epoch
 	return nil
 }
 
@@ -227,7 +227,7 @@ func (s *scanReplies) getReplied() (replied protocol.SlotSet) {
 // stems from the epoch of p.
 func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficient func() bool) error {
 	for i := range calls {
-		calls[i].Request.Partition, calls[i].Request.Assignment, calls[i].Request.Floors = r.partition, p.Assignment, p.Floors
+		calls[i].Request.Partition, calls[i].Request.Assignment, calls[i].Request.Watermarks = r.partition, p.Assignment, p.Watermarks
 	}
 	r.host.Scan(calls, isSufficient)
 	for i := range calls {
@@ -243,7 +243,7 @@ func (r *Recovery) scanNodes(p *protocol.Partition, calls []ScanCall, isSufficie
 		}
 		if reply.Status != protocol.StatusOK {
 			calls[i].Reply, calls[i].HasFailed = nil, reply.Status == protocol.StatusFailed
-		} else if err := mergeFloors(r.host, reply.Floors); err != nil {
+		} else if err := mergeWatermarks(r.host, reply.Watermarks); err != nil {
 			return err
 		}
 	}

@@ -234,18 +234,18 @@ func TestListingDuringOverwrites(t *testing.T) {
 			}
 		})
 	}
-	var floors [len(acknowledged)]int64
+	var watermarks [len(acknowledged)]int64
 	for range 200 {
-		for index := range floors {
-			floors[index] = max(floors[index], acknowledged[index].Load())
+		for index := range watermarks {
+			watermarks[index] = max(watermarks[index], acknowledged[index].Load())
 		}
 		page, err := f.proxy.List(object.ListRequest{Limit: 100})
 		require.NoError(t, err)
-		require.Len(t, page.Entries, len(floors))
+		require.Len(t, page.Entries, len(watermarks))
 		for index, entry := range page.Entries {
-			require.GreaterOrEqual(t, entry.Info.Size, floors[index])
+			require.GreaterOrEqual(t, entry.Info.Size, watermarks[index])
 			require.Equal(t, fmt.Sprint(entry.Info.Size), entry.Info.Attributes)
-			floors[index] = entry.Info.Size
+			watermarks[index] = entry.Info.Size
 		}
 	}
 }

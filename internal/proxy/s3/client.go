@@ -39,10 +39,10 @@ var errProbeUnanswered = fmt.Errorf("%w: the client acknowledged no probe before
 
 var _ object.Client = (*request)(nil)
 
-// IsDisconnected implements object.Client, which every change checks directly before its first irrevocable step. It
+// IsCanceled implements object.Client, which every change checks directly before its first irrevocable step. It
 // is also true while checkAuthorization fails, and once a probe is needed for which the response has no bytes left.
-func (r *request) IsDisconnected() bool {
-	if r.Exchange.IsDisconnected() || r.hasExhaustedProbes.Load() {
+func (r *request) IsCanceled() bool {
+	if r.Exchange.IsCanceled() || r.hasExhaustedProbes.Load() {
 		return true
 	}
 	err := r.checkAuthorization()
@@ -66,7 +66,7 @@ func (r *request) checkAuthorization() error {
 func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 	r.probeMutex.Lock()
 	defer r.probeMutex.Unlock()
-	if r.HasProof(startTime) {
+	if r.WasConnectedWithin(startTime) {
 		return true
 	}
 	r.hasAwaitedProbe.Store(true)
@@ -84,7 +84,7 @@ func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 		return false
 	}
 	r.Exchange.PollProbe()
-	return r.HasProof(startTime)
+	return r.WasConnectedWithin(startTime)
 }
 
 // HasReceivedVersion implements object.Client.
@@ -95,10 +95,10 @@ func (r *request) IsAuthorizationPending() bool {
 	return r.copyRunGuard.IsRenewalPending() || r.accessKey != nil && r.config.Catalog.IsConfirmationPending()
 }
 
-// isAbandoned is IsDisconnected for a caller that may block.
+// isAbandoned is IsCanceled for a caller that may block.
 func (r *request) isAbandoned() bool {
 	coordinator.AwaitAuthorization(r)
-	return r.IsDisconnected()
+	return r.IsCanceled()
 }
 
 // newChangeContext returns the context of a change of the catalog, which checks the client before each attempt.
@@ -110,7 +110,7 @@ func (r *request) newChangeContext() context.Context {
 func (r *request) awaitProbe(timeout time.Duration) (isAnswered bool) {
 	var startTime time.Duration
 	for waited := time.Duration(0); !r.PollProbe(&startTime); waited += catalogProbePollInterval {
-		if waited >= timeout || r.hasExhaustedProbes.Load() || r.Exchange.IsDisconnected() {
+		if waited >= timeout || r.hasExhaustedProbes.Load() || r.Exchange.IsCanceled() {
 			return false
 		}
 		time.Sleep(catalogProbePollInterval)
@@ -136,7 +136,7 @@ func (r *request) explainAbandonment(err error) error {
 			return keyError
 		} else if refusal := r.refusal.Load(); refusal != nil {
 			return *refusal
-		} else if r.hasAwaitedProbe.Load() && !r.Exchange.IsDisconnected() {
+		} else if r.hasAwaitedProbe.Load() && !r.Exchange.IsCanceled() {
 			return errProbeUnanswered
 		}
 	}

@@ -72,7 +72,7 @@ func (f *fixture) newDisconnectedFixture() *fixture {
 	current, err := f.catalog.GetBucket(f.Context(), *bucket)
 	require.NoError(f, err)
 	require.NoError(f, disconnected.catalog.UpdateBucket(f.Context(), &catalog.Bucket{Name: *bucket}, func(bucket *catalog.Bucket) { *bucket = *current }))
-	disconnected.catalog.IsDisconnected.Store(true)
+	disconnected.catalog.IsCanceled.Store(true)
 	return disconnected
 }
 

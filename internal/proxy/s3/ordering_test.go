@@ -232,7 +232,7 @@ func TestPartThatIsUploadedAgainDuringCompletion(t *testing.T) {
 	f.requireContent("a", []byte("data"))
 }
 
-// unprobedClient answers every probe, so that only IsDisconnected can stop its change.
+// unprobedClient answers every probe, so that only IsCanceled can stop its change.
 type unprobedClient struct{ object.Client }
 
 func (unprobedClient) PollProbe(*time.Duration) bool { return true }
@@ -246,7 +246,7 @@ type departureStore struct {
 
 func (s departureStore) runChange(client object.Client, change func() error) error {
 	s.arrivals <- struct{}{}
-	for !client.IsDisconnected() {
+	for !client.IsCanceled() {
 		time.Sleep(time.Millisecond)
 	}
 	err := change()

@@ -171,9 +171,9 @@ func TestChangeWithoutBytesForAProbeIsRefusedAtOnce(t *testing.T) {
 	f := newFixture(t, func(config *s3.Config) {
 		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
 			awaitProbes(client, 4)
-			assert.False(t, client.IsDisconnected())
+			assert.False(t, client.IsCanceled())
 			assert.False(t, client.PollProbe(new(time.Duration)))
-			assert.True(t, client.IsDisconnected())
+			assert.True(t, client.IsCanceled())
 			return object.ErrAbandoned
 		}}
 	})

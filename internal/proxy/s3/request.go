@@ -61,8 +61,8 @@ type request struct {
 	document []byte
 	// memory is the part of budget that the request holds.
 	budget *transfer.Budget
-	memory transfer.Reservation
-	// refusal, if not nil, is the reason for which IsDisconnected has returned true for a connected client.
+	memory transfer.MemoryPermit
+	// refusal, if not nil, is the reason for which IsCanceled has returned true for a connected client.
 	refusal atomic.Pointer[error]
 	// probeMutex serializes PollProbe for the concurrent changes of DeleteObjects.
 	probeMutex sync.Mutex

@@ -65,8 +65,8 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 		IsAmendment: !options.replacesHeaders, KeepsAge: setsOnlyChecksum,
 	}
 	if options.algorithm != checksum.None {
-		// A concurrent self-copy repeats the checksum in the headers that it has read, but leaves the annex.
-		update.Annex = metadata.EncodeChecksum(computed)
+		// A concurrent self-copy repeats the checksum in the headers that it has read, but leaves the checksum register.
+		update.ChecksumRegister = metadata.EncodeChecksum(computed)
 	}
 	if options.replacesTags {
 		update.Tags = &options.tags

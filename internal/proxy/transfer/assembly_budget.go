@@ -43,8 +43,8 @@ func NewAssemblyBudget(limit int64, spoolDirectory string) *AssemblyBudget {
 	return b
 }
 
-// IsScarce reports whether lagging reads have reserved more than half of what they can without waiting.
-func (b *AssemblyBudget) IsScarce() bool { return 2*b.spools.GetUsed() > b.spools.GetCapacity() }
+// IsUnderPressure reports whether lagging reads have reserved more than half of what they can without waiting.
+func (b *AssemblyBudget) IsUnderPressure() bool { return 2*b.spools.GetUsed() > b.spools.GetCapacity() }
 
 // estimate is the reservation of one read. The zero estimate holds nothing.
 type estimate struct {

@@ -59,8 +59,8 @@ func NewBudget(limit int64, spoolDirectory string) *Budget {
 	}
 }
 
-// IsScarce reports whether more than half of the memory that is not pinned is in use, or a transfer waits for some.
-func (b *Budget) IsScarce() bool {
+// IsUnderPressure reports whether more than half of the memory that is not pinned is in use, or a transfer waits for some.
+func (b *Budget) IsUnderPressure() bool {
 	return 2*b.memory.GetUsed() > b.memory.GetCapacity()+b.pins.GetUsed() || b.memory.GetWaiterCount() > 0
 }
 
@@ -109,7 +109,7 @@ func waitForMemory(memory *admission.Semaphore, request admission.Request, timeo
 
 // reserveSpare takes memory that only makes a transfer quicker.
 func (a Account) reserveSpare(size int) bool {
-	return !a.budget.IsScarce() && a.budget.memory.TryAcquire(a.buildRequest(size))
+	return !a.budget.IsUnderPressure() && a.budget.memory.TryAcquire(a.buildRequest(size))
 }
 
 func (a Account) release(size int) {

@@ -110,26 +110,26 @@ func (s *spool) appendContent(data []byte) error {
 	return nil
 }
 
-// Reservation is the working memory of a request, which must be released before the request waits for
+// MemoryPermit is the working memory of a request, which must be released before the request waits for
 // its client. The zero Reservation holds nothing.
-type Reservation struct {
+type MemoryPermit struct {
 	account Account
 	size    int
 }
 
 // NewReservation waits for size bytes, and fails with object.ErrOverloaded if they stay in use.
-func (a Account) NewReservation(size int) (Reservation, error) {
+func (a Account) NewReservation(size int) (MemoryPermit, error) {
 	if err := a.reserve(size, false); err != nil {
-		return Reservation{}, err
+		return MemoryPermit{}, err
 	}
-	return Reservation{a, size}, nil
+	return MemoryPermit{a, size}, nil
 }
 
 // Release may be called more than once.
-func (r *Reservation) Release() {
+func (r *MemoryPermit) Release() {
 	// A size of 0 is charged too.
 	if r.account.budget != nil {
 		r.account.release(r.size)
-		*r = Reservation{}
+		*r = MemoryPermit{}
 	}
 }

@@ -153,7 +153,7 @@ func (w *rangeWriter) checkStall() {
 	defer w.mutex.Unlock()
 	switch duration := time.Since(w.writeStart); {
 	case w.writeStart.IsZero():
-	case duration < minStallDuration || duration < maxStallDuration && !w.download.account.budget.IsScarce():
+	case duration < minStallDuration || duration < maxStallDuration && !w.download.account.budget.IsUnderPressure():
 		w.stallTimer.Reset(minStallDuration)
 	case w.isPinned:
 		w.hasStalled = true

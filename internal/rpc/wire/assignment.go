@@ -55,20 +55,20 @@ func (r *Reader) readNodeID() protocol.NodeID { return protocol.NodeID(r.ReadUva
 
 // The optional fields of a partition. Only the last two have a value.
 const (
-	partitionWasWitness fieldTag = iota + 1
+	partitionWasNonEmpty fieldTag = iota + 1
 	partitionIgnoresCursors
 	partitionHasRejoined
-	partitionFloors
-	partitionMarkerFloor
+	partitionWatermarks
+	partitionMarkerWatermark
 )
 
 // AppendPartition appends a server's view of a partition, as its disk keeps it. It must end a record.
 func AppendPartition(buffer []byte, p *protocol.Partition) []byte {
 	buffer = append(codec.AppendBool(AppendAssignment(buffer, &p.Assignment), p.IsHolder), byte(p.Slot), byte(p.ReplicaState))
 	buffer = codec.AppendUvarint(AppendDataTimestamp(buffer, p.Reclaimed), p.ReclaimedSequence)
-	buffer = appendFlagField(appendFlagField(buffer, partitionWasWitness, p.WasWitness), partitionIgnoresCursors, p.IgnoresCursors)
-	buffer = appendFloorsField(appendFlagField(buffer, partitionHasRejoined, p.HasRejoined), partitionFloors, &p.Floors)
-	return appendTimestampField(buffer, partitionMarkerFloor, p.MarkerFloor)
+	buffer = appendFlagField(appendFlagField(buffer, partitionWasNonEmpty, p.WasNonEmpty), partitionIgnoresCursors, p.IgnoresCursors)
+	buffer = appendWatermarksField(appendFlagField(buffer, partitionHasRejoined, p.HasRejoined), partitionWatermarks, &p.Watermarks)
+	return appendTimestampField(buffer, partitionMarkerWatermark, p.MarkerWatermark)
 }
 
 // appendTimestampField appends timestamp as an optional field.
@@ -91,7 +91,7 @@ func (r *Reader) ReadPartition() *protocol.Partition {
 	return &protocol.Partition{
 		Assignment: r.ReadAssignment(), IsHolder: r.ReadBool(), Slot: r.ReadSlot(), ReplicaState: r.ReadReplicaState(),
 		Reclaimed: r.ReadDataTimestamp(), ReclaimedSequence: r.ReadUvarint(),
-		WasWitness: r.takeField(partitionWasWitness), IgnoresCursors: r.takeField(partitionIgnoresCursors), HasRejoined: r.takeField(partitionHasRejoined),
-		Floors: r.readFloorsField(partitionFloors), MarkerFloor: r.readTimestampField(partitionMarkerFloor),
+		WasNonEmpty: r.takeField(partitionWasNonEmpty), IgnoresCursors: r.takeField(partitionIgnoresCursors), HasRejoined: r.takeField(partitionHasRejoined),
+		Watermarks: r.readWatermarksField(partitionWatermarks), MarkerWatermark: r.readTimestampField(partitionMarkerWatermark),
 	}
 }

@@ -14,13 +14,13 @@ const (
 	consensusHasGuarded
 	consensusHasReserved
 	consensusHasDecisions
-	consensusHasWriteFloor
-	consensusAllFlags = consensusHasWriteFloor<<1 - 1
+	consensusHasWriteWatermark
+	consensusAllFlags = consensusHasWriteWatermark<<1 - 1
 )
 
 func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	var zero protocol.Ballot
-	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteFloor.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Promise != zero, c.Accepted != zero, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteWatermark.IsZero()))
 	for _, ballot := range [...]protocol.Ballot{c.Promise, c.Accepted} {
 		if ballot != zero {
 			buffer = codec.AppendUint64(AppendDataTimestamp(buffer, ballot.Round), ballot.Nonce)
@@ -38,8 +38,8 @@ func appendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	if c.Decisions != "" {
 		buffer = codec.AppendString(buffer, c.Decisions)
 	}
-	if !c.WriteFloor.IsZero() {
-		buffer = AppendDataTimestamp(buffer, c.WriteFloor)
+	if !c.WriteWatermark.IsZero() {
+		buffer = AppendDataTimestamp(buffer, c.WriteWatermark)
 	}
 	return buffer
 }
@@ -83,27 +83,27 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 			r.Fail("consensus has an empty list of decisions")
 		}
 	}
-	if flags&consensusHasWriteFloor != 0 {
-		c.WriteFloor = r.ReadDataTimestamp()
-		if c.WriteFloor.IsZero() {
-			r.Fail("consensus has write_floor=0")
+	if flags&consensusHasWriteWatermark != 0 {
+		c.WriteWatermark = r.ReadDataTimestamp()
+		if c.WriteWatermark.IsZero() {
+			r.Fail("consensus has write_watermark=0")
 		}
 	}
 	return c
 }
 
-// appendFloorsField appends floors as an optional field.
-func appendFloorsField(buffer []byte, tag fieldTag, floors *protocol.Floors) []byte {
-	if *floors == (protocol.Floors{}) {
+// appendWatermarksField appends watermarks as an optional field.
+func appendWatermarksField(buffer []byte, tag fieldTag, watermarks *protocol.Watermarks) []byte {
+	if *watermarks == (protocol.Watermarks{}) {
 		return buffer
 	}
-	buffer = AppendDataTimestamp(append(buffer, byte(tag)), floors.Reclaim)
-	return AppendDataTimestamp(AppendDataTimestamp(buffer, floors.Create), floors.Write)
+	buffer = AppendDataTimestamp(append(buffer, byte(tag)), watermarks.Reclaim)
+	return AppendDataTimestamp(AppendDataTimestamp(buffer, watermarks.Create), watermarks.Write)
 }
 
-func (r *Reader) readFloorsField(tag fieldTag) protocol.Floors {
+func (r *Reader) readWatermarksField(tag fieldTag) protocol.Watermarks {
 	if !r.takeField(tag) {
-		return protocol.Floors{}
+		return protocol.Watermarks{}
 	}
-	return protocol.Floors{Reclaim: r.ReadDataTimestamp(), Create: r.ReadDataTimestamp(), Write: r.ReadDataTimestamp()}
+	return protocol.Watermarks{Reclaim: r.ReadDataTimestamp(), Create: r.ReadDataTimestamp(), Write: r.ReadDataTimestamp()}
 }

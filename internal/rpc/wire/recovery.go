@@ -16,7 +16,7 @@ const (
 
 // The optional fields of a scan request. The second and the last have no value, and the third has one for each key.
 const (
-	scanRequestFloors fieldTag = iota + 1
+	scanRequestWatermarks fieldTag = iota + 1
 	scanRequestOmitsComplete
 	scanRequestKnown
 	scanRequestRegistrant
@@ -37,7 +37,7 @@ func AppendScanRequest(buffer []byte, request *protocol.ScanRequest) []byte {
 		change = AppendRequest(change[:0], &request.Changes[i])
 		buffer = codec.AppendBytes(buffer, change)
 	}
-	buffer = appendFlagField(appendFloorsField(buffer, scanRequestFloors, &request.Floors), scanRequestOmitsComplete, request.OmitsComplete)
+	buffer = appendFlagField(appendWatermarksField(buffer, scanRequestWatermarks, &request.Watermarks), scanRequestOmitsComplete, request.OmitsComplete)
 	buffer = appendFlagField(buffer, scanRequestKnown, len(request.Known) > 0)
 	for i := range request.Known {
 		buffer = AppendStateID(buffer, &request.Known[i])
@@ -71,7 +71,7 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 		}
 		request.Changes = append(request.Changes, change)
 	}
-	request.Floors, request.OmitsComplete = r.readFloorsField(scanRequestFloors), r.takeField(scanRequestOmitsComplete)
+	request.Watermarks, request.OmitsComplete = r.readWatermarksField(scanRequestWatermarks), r.takeField(scanRequestOmitsComplete)
 	if keyCount > 0 && r.takeField(scanRequestKnown) {
 		request.Known = make([]protocol.StateID, keyCount)
 	}
@@ -90,13 +90,13 @@ func DecodeScanRequest(payload []byte) (*protocol.ScanRequest, error) {
 
 // The optional fields of a scan reply. The first two have no value. Epochs and consensus have one for each entry.
 const (
-	scanReplyWasWitness fieldTag = iota + 1
+	scanReplyWasNonEmpty fieldTag = iota + 1
 	scanReplyIsClean
 	scanReplyJoinEpochs
 	scanReplyReadiness
 	scanReplyConsensus
-	scanReplyFloors
-	scanReplyMarkerFloor
+	scanReplyWatermarks
+	scanReplyMarkerWatermark
 	scanReplyRegistrations
 )
 
@@ -113,7 +113,7 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	for i := range reply.Entries {
 		buffer = appendScanEntry(buffer, &reply.Entries[i])
 	}
-	buffer = appendFlagField(appendFlagField(buffer, scanReplyWasWitness, reply.WasWitness), scanReplyIsClean, reply.IsClean)
+	buffer = appendFlagField(appendFlagField(buffer, scanReplyWasNonEmpty, reply.WasNonEmpty), scanReplyIsClean, reply.IsClean)
 	if slices.ContainsFunc(reply.Entries, func(entry protocol.ScanEntry) bool { return entry.JoinEpoch != 0 }) {
 		buffer = append(buffer, byte(scanReplyJoinEpochs))
 		for i := range reply.Entries {
@@ -132,7 +132,7 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 			}
 		}
 	}
-	buffer = appendTimestampField(appendFloorsField(buffer, scanReplyFloors, &reply.Floors), scanReplyMarkerFloor, reply.MarkerFloor)
+	buffer = appendTimestampField(appendWatermarksField(buffer, scanReplyWatermarks, &reply.Watermarks), scanReplyMarkerWatermark, reply.MarkerWatermark)
 	return appendRegistrationsField(buffer, scanReplyRegistrations, reply.Registrations)
 }
 
@@ -167,7 +167,7 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 	for i := range reply.Entries {
 		r.readScanEntry(&reply.Entries[i])
 	}
-	reply.WasWitness, reply.IsClean = r.takeField(scanReplyWasWitness), r.takeField(scanReplyIsClean)
+	reply.WasNonEmpty, reply.IsClean = r.takeField(scanReplyWasNonEmpty), r.takeField(scanReplyIsClean)
 	if r.takeField(scanReplyJoinEpochs) {
 		for i := range reply.Entries {
 			reply.Entries[i].JoinEpoch = r.readEpoch()
@@ -183,7 +183,7 @@ func DecodeScanReply(payload []byte) (*protocol.ScanReply, error) {
 			}
 		}
 	}
-	reply.Floors, reply.MarkerFloor = r.readFloorsField(scanReplyFloors), r.readTimestampField(scanReplyMarkerFloor)
+	reply.Watermarks, reply.MarkerWatermark = r.readWatermarksField(scanReplyWatermarks), r.readTimestampField(scanReplyMarkerWatermark)
 	reply.Registrations = r.readRegistrationsField(scanReplyRegistrations)
 	return reply, r.Finish()
 }

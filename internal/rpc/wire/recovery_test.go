@@ -13,13 +13,13 @@ var (
 	movedAssignment  = protocol.Assignment{Epoch: 3, Joining: 2, History: &protocol.HolderHistory{
 		FormerHolders: []protocol.NodeID{5, 300}, Predecessors: []protocol.Predecessor{{Node: 300, Slot: 1, LostEpoch: 3}},
 	}}
-	sampleFloors = protocol.Floors{Reclaim: protocol.NewDataTimestamp(1), Create: protocol.NewDataTimestamp(2), Write: protocol.NewDataTimestamp(3)}
-	sampleResume = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
+	sampleWatermarks = protocol.Watermarks{Reclaim: protocol.NewDataTimestamp(1), Create: protocol.NewDataTimestamp(2), Write: protocol.NewDataTimestamp(3)}
+	sampleResume     = protocol.ScanResume{Phase: protocol.ScanChanges, BacklogSequence: 5, Cursor: protocol.Position{Boot: 9, Sequence: 1 << 40}}
 )
 
 func FuzzScanRequest(f *testing.F) {
 	messageCodec[*protocol.ScanRequest]{AppendScanRequest, DecodeScanRequest}.fuzz(f,
-		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume, Floors: sampleFloors, OmitsComplete: true},
+		&protocol.ScanRequest{Partition: 4095, Assignment: sampleAssignment, ScanResume: sampleResume, Watermarks: sampleWatermarks, OmitsComplete: true},
 		&protocol.ScanRequest{Assignment: movedAssignment, Changes: []protocol.Request{{Kind: protocol.RequestConfirm, Assignment: &movedAssignment}}},
 		&protocol.ScanRequest{Assignment: sampleAssignment, Keys: []string{"a", "地図"}, Known: []protocol.StateID{olderID, {}}, Changes: sampleRequests[4:]})
 }
@@ -27,11 +27,11 @@ func FuzzScanRequest(f *testing.F) {
 func FuzzScanReply(f *testing.F) {
 	messageCodec[*protocol.ScanReply]{AppendScanReply, DecodeScanReply}.fuzz(f,
 		&protocol.ScanReply{Status: protocol.StatusNotHolder, Clock: sampleClock, Assignment: sampleAssignment},
-		&protocol.ScanReply{Assignment: movedAssignment, WasWitness: true, IsClean: true, Entries: []protocol.ScanEntry{{Consensus: sampleConsensus}, {JoinEpoch: 3}}, Floors: sampleFloors},
+		&protocol.ScanReply{Assignment: movedAssignment, WasNonEmpty: true, IsClean: true, Entries: []protocol.ScanEntry{{Consensus: sampleConsensus}, {JoinEpoch: 3}}, Watermarks: sampleWatermarks},
 		&protocol.ScanReply{Assignment: movedAssignment, Readiness: &protocol.Readiness{NonVoting: []protocol.PartitionID{2, 300}}},
 		&protocol.ScanReply{
 			Assignment: sampleAssignment, ReplicaState: protocol.ReplicaStale, Rebuilding: true, Position: sampleResume.Cursor,
-			Reclaimed: protocol.NewDataTimestamp(9), MarkerFloor: protocol.NewDataTimestamp(8), MissedTombstones: true, More: true, Next: sampleResume,
+			Reclaimed: protocol.NewDataTimestamp(9), MarkerWatermark: protocol.NewDataTimestamp(8), MissedTombstones: true, More: true, Next: sampleResume,
 			Entries: []protocol.ScanEntry{
 				{Key: "absent", Abstention: protocol.ReplicaEmpty, Inventory: []protocol.InventoryEntry{{Version: protocol.VersionID{4}, Index: 2}}},
 				{Key: "live", State: sampleState, Confirmed: olderID, Complete: true, Held: 3},
@@ -57,7 +57,7 @@ func TestInvalidScansAreRejected(t *testing.T) {
 func TestPartitionRoundTrip(t *testing.T) {
 	expected := &protocol.Partition{
 		Assignment: movedAssignment, IsHolder: true, Slot: 13, ReplicaState: protocol.ReplicaEmpty,
-		Reclaimed: protocol.NewDataTimestamp(9), MarkerFloor: protocol.NewDataTimestamp(8), ReclaimedSequence: 77, WasWitness: true, IgnoresCursors: true, HasRejoined: true, Floors: sampleFloors,
+		Reclaimed: protocol.NewDataTimestamp(9), MarkerWatermark: protocol.NewDataTimestamp(8), ReclaimedSequence: 77, WasNonEmpty: true, IgnoresCursors: true, HasRejoined: true, Watermarks: sampleWatermarks,
 	}
 	reader := NewReader(AppendPartition(nil, expected))
 	require.Equal(t, expected, reader.ReadPartition())

@@ -16,7 +16,7 @@ func TestStateIDFlagsKeepTheirBits(t *testing.T) {
 		0b00010: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterHeaders: timestamp}},
 		0b00100: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterTags: timestamp}},
 		0b01001: {Version: protocol.Version{ID: protocol.VersionID{1}, Rank: 1}},
-		0b10000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterAnnex: timestamp}},
+		0b10000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterChecksum: timestamp}},
 
 		0b100000: {Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterDate: timestamp}},
 

@@ -24,7 +24,7 @@ const (
 	replyLacksCopy
 	replyDigest
 	replyConsensus
-	replyMarkerFloor
+	replyMarkerWatermark
 	replyIsReservationExpired
 	replyRegistrations
 )
@@ -66,9 +66,9 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 	}
 	if reply.Consensus != nil {
 		buffer = appendConsensus(append(buffer, byte(replyConsensus)), reply.Consensus)
-		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateFloor.Nanos()), uint64(reply.UnfinishedAge))
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, reply.CreateWatermark.Nanos()), uint64(reply.UnfinishedAge))
 	}
-	buffer = appendTimestampField(buffer, replyMarkerFloor, reply.MarkerFloor)
+	buffer = appendTimestampField(buffer, replyMarkerWatermark, reply.MarkerWatermark)
 	buffer = appendFlagField(buffer, replyIsReservationExpired, reply.IsReservationExpired)
 	return appendRegistrationsField(buffer, replyRegistrations, reply.Registrations)
 }
@@ -122,9 +122,9 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 		reply.Digest = protocol.Digest{Key: protocol.DigestKey{r.ReadUint64(), r.ReadUint64()}, Sum: r.ReadUint64()}
 	}
 	if r.takeField(replyConsensus) {
-		reply.Consensus, reply.CreateFloor, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
+		reply.Consensus, reply.CreateWatermark, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
-	reply.MarkerFloor = r.readTimestampField(replyMarkerFloor)
+	reply.MarkerWatermark = r.readTimestampField(replyMarkerWatermark)
 	reply.IsReservationExpired = r.takeField(replyIsReservationExpired)
 	reply.Registrations = r.readRegistrationsField(replyRegistrations)
 	return r.Finish()

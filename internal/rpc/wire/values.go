@@ -73,14 +73,14 @@ const (
 	idHasHeaders
 	idHasTags
 	idHasRank
-	idHasAnnex
+	idHasChecksumRegister
 	idHasDate
 	idHasStoredTime
 	idAllFlags = idHasStoredTime<<1 - 1
 )
 
 // idRegisterFlags is indexed by protocol.Register.
-var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate, idHasStoredTime}
+var idRegisterFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasChecksumRegister, idHasDate, idHasStoredTime}
 
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {

@@ -25,7 +25,7 @@ var (
 	sampleConsensus = &protocol.Consensus{
 		Promise: protocol.Ballot{Round: protocol.NewDataTimestamp(7), Nonce: 1}, Accepted: protocol.Ballot{Round: protocol.NewDataTimestamp(6), Nonce: 2},
 		Proposal: &protocol.Proposal{State: protocol.State{ID: successorID, Marker: &protocol.Marker{Deleted: true, Ancestors: []uint64{0, 5}}}, Base: olderID, IsCreate: true},
-		Guarded:  successorID.Version, Decisions: "decisions", WriteFloor: protocol.NewDataTimestamp(50),
+		Guarded:  successorID.Version, Decisions: "decisions", WriteWatermark: protocol.NewDataTimestamp(50),
 	}
 	revalidation = protocol.Request{
 		Kind: protocol.RequestRead, Partition: 4095, Epoch: 2, Key: "tiles/1/2/3", Describe: true, Known: sampleID,
@@ -66,10 +66,10 @@ var (
 		{Kind: protocol.RequestLand, Fragment: protocol.Upload{Index: 9, Data: make([]byte, 40), HasCopy: true}},
 	}
 	optionalFieldReplies = []protocol.Reply{
-		{MarkerFloor: protocol.NewDataTimestamp(8)},
+		{MarkerWatermark: protocol.NewDataTimestamp(8)},
 		{IsReservationExpired: true},
 		{LacksCopy: true}, {WallNanos: 1, Digest: protocol.Digest{Key: protocol.DigestKey{2, 3}, Sum: 4}},
-		{State: protocol.State{ID: successorID}, Consensus: sampleConsensus, CreateFloor: protocol.NewDataTimestamp(5), UnfinishedAge: 3},
+		{State: protocol.State{ID: successorID}, Consensus: sampleConsensus, CreateWatermark: protocol.NewDataTimestamp(5), UnfinishedAge: 3},
 	}
 )
 

@@ -73,31 +73,31 @@ func (h Headers) Encode() string {
 	return string(prefix[:]) + h.Lines
 }
 
-// EncodeChecksum returns the stored form of Headers.Checksum, for its line and for object.MetadataRequest.Annex.
+// EncodeChecksum returns the stored form of Headers.Checksum, for its line and for object.MetadataRequest.Checksum register.
 func EncodeChecksum(value checksum.Value) string {
 	return value.Algorithm.String() + " " + value.String()
 }
 
-// DecodeHeaders reverses Encode, and applies the Checksum of an annex and the date that follows it. It allocates only for a Checksum.
+// DecodeHeaders reverses Encode, and applies the Checksum of a checksum register and the date that follows it. It allocates only for a Checksum.
 func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt
 	}
 	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
 	h := Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}
-	var annex string
-	if h.Lines, annex, _ = strings.Cut(h.Lines, object.AnnexSeparator); annex != "" {
+	var checksumRegister string
+	if h.Lines, checksumRegister, _ = strings.Cut(h.Lines, object.ChecksumSeparator); checksumRegister != "" {
 		var date time.Time
-		annex, date = object.SplitDate(annex)
+		checksumRegister, date = object.SplitDate(checksumRegister)
 		h = h.replaceModification(h.GetModification().AdvanceTo(date.Truncate(time.Millisecond).UTC()))
 	}
 	line, hasChecksum := strings.CutPrefix(h.Lines, checksumLinePrefix)
 	if hasChecksum {
 		line, h.Lines, _ = strings.Cut(line, "\r\n")
-	} else if annex == "" {
+	} else if checksumRegister == "" {
 		return h, nil
 	}
-	name, digest, _ := strings.Cut(cmp.Or(annex, line), " ")
+	name, digest, _ := strings.Cut(cmp.Or(checksumRegister, line), " ")
 	algorithm, err := checksum.ParseAlgorithm(name)
 	if err == nil {
 		h.Checksum, err = checksum.Parse(algorithm, digest)

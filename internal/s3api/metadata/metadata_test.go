@@ -11,14 +11,14 @@ import (
 	"ecstore/internal/s3api/checksum"
 )
 
-func TestHeadersTakeTheLaterDateAndTheAnnex(t *testing.T) {
+func TestHeadersTakeTheLaterDateAndTheChecksumRegister(t *testing.T) {
 	value := checksum.FromCRC64NVME(7)
-	stored, annex := Headers{LastModified: time.Unix(100, 0), Lines: "A: b\r\n"}.Encode(), "\x00"+EncodeChecksum(value)
+	stored, checksumRegister := Headers{LastModified: time.Unix(100, 0), Lines: "A: b\r\n"}.Encode(), "\x00"+EncodeChecksum(value)
 	for suffix, expected := range map[string]Headers{
-		annex:                       {LastModified: time.Unix(100, 0).UTC(), Checksum: value},
-		"\x00@99000000000":          {LastModified: time.Unix(100, 0).UTC()},
-		"\x00@102000000000":         {LastModified: time.Unix(102, 0).UTC()},
-		annex + "\x00@102000000000": {LastModified: time.Unix(102, 0).UTC(), Checksum: value},
+		checksumRegister:                       {LastModified: time.Unix(100, 0).UTC(), Checksum: value},
+		"\x00@99000000000":                     {LastModified: time.Unix(100, 0).UTC()},
+		"\x00@102000000000":                    {LastModified: time.Unix(102, 0).UTC()},
+		checksumRegister + "\x00@102000000000": {LastModified: time.Unix(102, 0).UTC(), Checksum: value},
 	} {
 		expected.Lines = "A: b\r\n"
 		actual, err := DecodeHeaders(stored + suffix)

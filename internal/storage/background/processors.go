@@ -19,37 +19,37 @@ var getProcessorPermits = sync.OnceValue(func() *prioritySemaphore {
 	return &prioritySemaphore{free: max(runtime.GOMAXPROCS(0)/processorShareDivisor, 1)}
 })
 
-// Urgency orders the tasks that wait for a processor.
-type Urgency uint8
+// CPUPriority orders the tasks that wait for a processor.
+type CPUPriority uint8
 
 const (
-	// UrgencyReport is for answers with a short timeout.
-	UrgencyReport Urgency = iota
-	// UrgencyCatchUp is for work that a vote depends on.
-	UrgencyCatchUp
-	// UrgencyRepair is for all other work.
-	UrgencyRepair Urgency = LastPriority
+	// CPUPriorityReport is for answers with a short timeout.
+	CPUPriorityReport CPUPriority = iota
+	// CPUPriorityCatchUp is for work that a vote depends on.
+	CPUPriorityCatchUp
+	// CPUPriorityRepair is for all other work.
+	CPUPriorityRepair CPUPriority = LastPriority
 )
 
 // Processor is the permission of one goroutine to compute. It is held from Acquire until Release, or for
 // maxPermitHold. The goroutine then continues without it, so a stalled disk delays no other.
 type Processor struct {
-	Urgency   Urgency
-	scheduler *Scheduler
-	permits   *prioritySemaphore
+	CPUPriority CPUPriority
+	scheduler   *Scheduler
+	permits     *prioritySemaphore
 	// expiry is nil after Release.
 	expiry *time.Timer
 }
 
 // NewProcessor returns a Processor that is not held.
-func (s *Scheduler) NewProcessor(urgency Urgency) *Processor {
-	return &Processor{Urgency: urgency, scheduler: s, permits: getProcessorPermits()}
+func (s *Scheduler) NewProcessor(cpuPriority CPUPriority) *Processor {
+	return &Processor{CPUPriority: cpuPriority, scheduler: s, permits: getProcessorPermits()}
 }
 
 // Acquire waits for a permit, unless the server has no clients or Release has not followed the previous call.
 func (p *Processor) Acquire() {
 	if p.expiry == nil && p.scheduler.hasClients.Load() {
-		_ = p.permits.acquire(context.Background(), int(p.Urgency), 1) // It fails only when its context ends.
+		_ = p.permits.acquire(context.Background(), int(p.CPUPriority), 1) // It fails only when its context ends.
 		p.expiry = time.AfterFunc(maxPermitHold, func() { p.permits.release(1) })
 	}
 }

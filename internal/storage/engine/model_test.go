@@ -95,7 +95,7 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 		ballot := protocol.Ballot{Round: protocol.NewDataTimestamp(*clock), Nonce: 1}
 		consensus := &protocol.Consensus{Promise: ballot, Guarded: state.State.ID.Version}
 		if random.IntN(2) == 0 {
-			consensus.Decisions, consensus.WriteFloor = "decisions", ballot.Round
+			consensus.Decisions, consensus.WriteWatermark = "decisions", ballot.Round
 			consensus.Accepted, consensus.Proposal = ballot, &protocol.Proposal{State: newCommit(*clock).State, Base: state.State.ID}
 		}
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationBallot, Consensus: consensus}}

@@ -30,8 +30,8 @@ const (
 const (
 	// spaceTimeout bounds the time for which a group waits for a checkpoint and for compaction.
 	spaceTimeout = time.Second
-	// With nothing to compact, a group of classRelease may use 1/overdraftDivisor of a segment beyond its floor.
-	overdraftDivisor = 4
+	// With nothing to compact, a group of classRelease may use 1/excessDivisor of a segment beyond its floor.
+	excessDivisor = 4
 	// maxRequiredEntryBytes exceeds the fragment record of a revocation, and is less than a tag update can add.
 	maxRequiredEntryBytes = 1024
 )
@@ -122,16 +122,16 @@ func (a *capacityAccount) sumSpaceCosts(operations []*operation) (totalBytes int
 func (a *capacityAccount) refuseExcessBytes(operations []*operation) {
 	s := a.store
 	totalBytes, class := a.sumSpaceCosts(operations)
-	hasRoom := func() bool { return a.getUnclaimedBytes()-totalBytes >= a.disk.Load().getFloor(class) }
-	if totalBytes == diskio.BlockBytes || hasRoom() {
+	hasCapacity := func() bool { return a.getUnclaimedBytes()-totalBytes >= a.disk.Load().getFloor(class) }
+	if totalBytes == diskio.BlockBytes || hasCapacity() {
 		return
 	}
-	isExhausted := a.waitForSpace(hasRoom)
+	isExhausted := a.waitForSpace(hasCapacity)
 	disk, unclaimedBytes := a.disk.Load(), a.getUnclaimedBytes()-diskio.BlockBytes
 	// If nothing can be freed, only a delete can change that, so the group may make a few below their floor.
-	var overdraftBytes int64
+	var excessBytes int64
 	if isExhausted {
-		overdraftBytes = s.options.SegmentBytes / overdraftDivisor
+		excessBytes = s.options.SegmentBytes / excessDivisor
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -142,8 +142,8 @@ func (a *capacityAccount) refuseExcessBytes(operations []*operation) {
 		switch class, cost := o.getSpaceClass(), o.getSpaceCost(); {
 		case unclaimedBytes-cost >= disk.getFloor(class):
 			unclaimedBytes -= cost
-		case class == classRelease && overdraftBytes > 0:
-			unclaimedBytes, overdraftBytes = unclaimedBytes-cost, overdraftBytes-cost
+		case class == classRelease && excessBytes > 0:
+			unclaimedBytes, excessBytes = unclaimedBytes-cost, excessBytes-cost
 		case class != classRelease && isExhausted:
 			o.err = a.newNoSpaceError()
 		default:
@@ -152,12 +152,12 @@ func (a *capacityAccount) refuseExcessBytes(operations []*operation) {
 	}
 }
 
-// waitForSpace waits for a checkpoint and then for compaction, until hasRoom. isExhausted says that neither can free more.
-func (a *capacityAccount) waitForSpace(hasRoom func() bool) (isExhausted bool) {
+// waitForSpace waits for a checkpoint and then for compaction, until hasCapacity. isExhausted says that neither can free more.
+func (a *capacityAccount) waitForSpace(hasCapacity func() bool) (isExhausted bool) {
 	s := a.store
 	deadline := s.getUptime() + spaceTimeout
 	waitUntil := func(isFinished func() bool, wakeups ...signal) bool {
-		for !hasRoom() && s.getUptime() < deadline && !s.isClosed.Load() && !s.checkpointer.isFailing.Load() {
+		for !hasCapacity() && s.getUptime() < deadline && !s.isClosed.Load() && !s.checkpointer.isFailing.Load() {
 			if isFinished() {
 				return true
 			}

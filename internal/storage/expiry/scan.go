@@ -111,7 +111,7 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 		return nil, "", err
 	}
 	defer grant.Release()
-	processor := s.Scheduler.NewProcessor(background.UrgencyRepair)
+	processor := s.Scheduler.NewProcessor(background.CPUPriorityRepair)
 	processor.Acquire()
 	defer processor.Release()
 	iterator, err := s.Store.NewListingIterator(cmp.Or(cursor, rules.keyPrefix))

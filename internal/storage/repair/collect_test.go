@@ -96,16 +96,16 @@ func testAbandonedProposalsAreFinishedAndTheirRecordsReclaimed(t *testing.T) {
 	c.waitUntil(func(t require.TestingT) {
 		for _, s := range holders {
 			require.True(t, new(getState(t, s, deletedKey)).IsEmpty() && new(getState(t, s, absentKey)).IsEmpty())
-			require.GreaterOrEqual(t, s.service.Server.GetPartition(0).Floors.Reclaim.Nanos(), ballot.Round.Nanos())
+			require.GreaterOrEqual(t, s.service.Server.GetPartition(0).Watermarks.Reclaim.Nanos(), ballot.Round.Nanos())
 		}
 	})
 }
 
-func TestFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
-	virtualtime.Test(t, testFloorsStayBelowTheClaimOfAnUpload)
+func TestWatermarksStayBelowTheClaimOfAnUpload(t *testing.T) {
+	virtualtime.Test(t, testWatermarksStayBelowTheClaimOfAnUpload)
 }
 
-func testFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
+func testWatermarksStayBelowTheClaimOfAnUpload(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	const absentKey, recordKey = "b/absent", object.UploadNamespace + "b/layer" + object.SuffixSeparator + "id"
 	c.putObject(recordKey, 1)
@@ -120,9 +120,9 @@ func testFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
 			c.applyMutation(s, recordKey, protocol.Mutation{Kind: protocol.MutationCommit, State: record})
 		}
 	}
-	waitForReclaimFloor := func(nanos uint64) {
+	waitForReclaimWatermark := func(nanos uint64) {
 		c.waitUntil(func(t require.TestingT) {
-			require.Equal(t, nanos, holders[0].service.Server.GetPartition(0).Floors.Reclaim.Nanos())
+			require.Equal(t, nanos, holders[0].service.Server.GetPartition(0).Watermarks.Reclaim.Nanos())
 		})
 	}
 	setTags(1, "\xff\x20"+string(claim))
@@ -130,9 +130,9 @@ func testFloorsStayBelowTheClaimOfAnUpload(t *testing.T) {
 	for _, s := range holders {
 		c.applyMutation(s, absentKey, protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{Promise: ballot, Accepted: ballot}})
 	}
-	waitForReclaimFloor(claimedNanos - 1)
+	waitForReclaimWatermark(claimedNanos - 1)
 	setTags(2, "")
-	waitForReclaimFloor(claimedNanos + 1)
+	waitForReclaimWatermark(claimedNanos + 1)
 }
 
 func TestEightOldDisksBringBackNoDeletedObject(t *testing.T) {
@@ -150,11 +150,11 @@ func testEightOldDisksBringBackNoDeletedObject(t *testing.T) {
 	c.start(c.servers[:8]...)
 	c.waitForVoters(c.servers...)
 	c.deleteObject(key)
-	// This replaces the three rounds that raise the floors.
-	floor := protocol.NewDataTimestamp(deleted.Timestamp.Nanos() + uint64(time.Hour))
+	// This replaces the three rounds that raise the watermarks.
+	watermark := protocol.NewDataTimestamp(deleted.Timestamp.Nanos() + uint64(time.Hour))
 	for _, s := range c.servers {
-		recovery.AnswerScan(s.service.getWorker(0).newHost(background.UrgencyCatchUp), &protocol.ScanRequest{
-			Assignment: s.server.GetPartition(0).Assignment, Floors: protocol.Floors{Reclaim: floor, Create: floor, Write: floor},
+		recovery.AnswerScan(s.service.getWorker(0).newHost(background.CPUPriorityCatchUp), &protocol.ScanRequest{
+			Assignment: s.server.GetPartition(0).Assignment, Watermarks: protocol.Watermarks{Reclaim: watermark, Create: watermark, Write: watermark},
 		})
 	}
 	requireReclaimed := func(t require.TestingT) {
@@ -162,7 +162,7 @@ func testEightOldDisksBringBackNoDeletedObject(t *testing.T) {
 			require.Nil(t, getState(t, s, key).State.Marker)
 		}
 		for _, s := range c.servers[8:] {
-			require.GreaterOrEqual(t, s.server.GetPartition(0).MarkerFloor.Nanos(), deleted.Timestamp.Nanos())
+			require.GreaterOrEqual(t, s.server.GetPartition(0).MarkerWatermark.Nanos(), deleted.Timestamp.Nanos())
 		}
 	}
 	c.waitUntil(requireReclaimed)

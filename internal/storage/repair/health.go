@@ -114,7 +114,7 @@ func (r *healthReporter) describeSlots() (slots []health.SlotReport) {
 // slot has the Slot of an outdated map, or 0, so the records have to show it.
 func (r *healthReporter) hasHeldSlot(id protocol.PartitionID, view *protocol.Partition) bool {
 	const sampleSize = 16
-	if view.IsHolder || view.WasWitness || view.Slot != 0 && r.store.GetPartitionStats(id).KeyCount > 0 {
+	if view.IsHolder || view.WasNonEmpty || view.Slot != 0 && r.store.GetPartitionStats(id).KeyCount > 0 {
 		return true
 	}
 	records, _, _ := r.getWorker(id).ListChanges(0, sampleSize) // A read error shows nothing.
@@ -153,7 +153,7 @@ func (r *healthReporter) countChangingKeys(slots []health.SlotReport, requestTim
 // waitForCompleteVersions reports whether the versions from before requestTime are complete or superseded before ctx ends.
 // The first wait lets most updates in flight settle, which saves the inventory query.
 func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protocol.PartitionID, requestTime protocol.Instant) bool {
-	host := r.getWorker(id).newHost(background.UrgencyReport)
+	host := r.getWorker(id).newHost(background.CPUPriorityReport)
 	defer host.processor.Release()
 	inspector := recovery.NewRecovery(host, r.Timing, id)
 	records, err := inspector.ListVersionsBefore(requestTime)
@@ -171,7 +171,7 @@ func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protoco
 func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence uint64, deadline time.Time) (awaitsConfirms bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	w := r.getWorker(slot.Partition).newHost(background.UrgencyReport)
+	w := r.getWorker(slot.Partition).newHost(background.CPUPriorityReport)
 	defer w.processor.Release()
 	if slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline); slot.LacksFragments {
 		return false

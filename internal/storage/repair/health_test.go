@@ -39,11 +39,11 @@ func testReportFindsOneMissingFragmentBehindALongBacklog(t *testing.T) {
 	require.True(t, reporter.buildReport().Slots[0].LacksFragments)
 }
 
-func TestAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
-	virtualtime.Test(t, testAcceptLossMakesAKeyWithoutWitnessesWritable)
+func TestAcceptLossMakesAKeyWithoutNonEmptyReplicasWritable(t *testing.T) {
+	virtualtime.Test(t, testAcceptLossMakesAKeyWithoutNonEmptyReplicasWritable)
 }
 
-func testAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
+func testAcceptLossMakesAKeyWithoutNonEmptyReplicasWritable(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	c.putObject("key", 100)
 	// Repair ends the abstentions of a minority.
@@ -54,10 +54,10 @@ func testAcceptLossMakesAKeyWithoutWitnessesWritable(t *testing.T) {
 		_, err := c.tryPut("key", []byte("refused"), object.PartIdentity{})
 		require.Error(t, err)
 	})
-	require.NoError(t, recovery.AcceptLoss(c.servers[0].service.getWorker(0).newHost(background.UrgencyRepair), 2))
+	require.NoError(t, recovery.AcceptLoss(c.servers[0].service.getWorker(0).newHost(background.CPUPriorityRepair), 2))
 	require.Equal(t, protocol.ReplicaEmpty, getState(t, c.servers[0], "key").Abstention, "an order for another epoch took effect")
 	for _, server := range c.servers {
-		require.NoError(t, recovery.AcceptLoss(server.service.getWorker(0).newHost(background.UrgencyRepair), 1))
+		require.NoError(t, recovery.AcceptLoss(server.service.getWorker(0).newHost(background.CPUPriorityRepair), 1))
 	}
 	c.putObject("key", 200)
 	c.checkObjects()

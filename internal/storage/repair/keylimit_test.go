@@ -40,7 +40,7 @@ func TestServerAtItsKeyLimitDoesNotStopReclamation(t *testing.T) {
 }
 
 func testServerAtItsKeyLimitDoesNotStopReclamation(t *testing.T) {
-	// 13 servers repeat their passes over a backlog that never shrinks, while each survey needs 14 replies within a deadline.
+	// 13 servers repeat their passes over a backlog that never shrinks, while each query needs 14 replies within a deadline.
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline, ReclaimAge: 3 * testTiming.Deadline})
 	c.putObject("b/first", 1)
 	c.restartWithKeyLimit(c.servers[0], 1)

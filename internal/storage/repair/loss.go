@@ -28,7 +28,7 @@ func (s *Service) handleAcceptLoss(call rpc.Call, payload []byte) {
 	}
 	s.startTask(func() {
 		if err == nil {
-			err = recovery.AcceptLoss(s.getWorker(partition).newHost(background.UrgencyRepair), epoch)
+			err = recovery.AcceptLoss(s.getWorker(partition).newHost(background.CPUPriorityRepair), epoch)
 			s.Server.GetLogger().Warn("an operator has accepted a loss", "partition", partition, "epoch", epoch, "error", err)
 		}
 		call.Reply(rpc.Bytes(wire.AppendAcceptLossReply(nil, err)))

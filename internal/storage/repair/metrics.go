@@ -115,7 +115,7 @@ func (s *Service) GetStatus() admin.StorageStatus {
 }
 
 var objectsDescription = prometheus.NewDesc("ecstore_repair_objects",
-	"Incomplete objects that this server has surveyed, by reachable fragments. Two servers may count one object.", []string{"fragments"}, nil)
+	"Incomplete objects that this server has queried, by reachable fragments. Two servers may count one object.", []string{"fragments"}, nil)
 
 // Describe implements prometheus.Collector.
 func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
@@ -138,7 +138,7 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(gauge, "slowdown_ratio", s.scheduler.GetSlowdown(), "Factor by which repair yields to queueing client requests, from 1 to 16.")
 	emit(gauge, "scrub_progress_ratio", status.ScrubProgress, "Share of the live bytes that the running scrub has verified in this boot.")
 	emit(counter, "catch_up_entries_total", float64(status.CatchUpEntries), "Entries that catch-up compared.")
-	emit(counter, "examined_keys_total", float64(status.ExaminedKeys), "Keys that were surveyed or copied.")
+	emit(counter, "examined_keys_total", float64(status.ExaminedKeys), "Keys that were queried or copied.")
 	emit(counter, "rebuilt_fragments_total", float64(status.RebuiltFragments), "Fragments that were decoded or copied.")
 	emit(counter, "failed_rebuilds_total", float64(m.failedRebuildCount.Load()), "Rebuilds that their sources or the disk failed.")
 	emit(counter, "rebuilt_bytes_total", float64(status.RebuiltBytes), "Fragment bytes that repair wrote.")

@@ -203,7 +203,7 @@ func (s *Service) adoptMap() (isAdopted bool) {
 }
 
 func (s *Service) adoptAssignment(id protocol.PartitionID, assignment *protocol.Assignment) error {
-	return recovery.AdoptAssignment(s.getWorker(id).newHost(background.UrgencyRepair), assignment)
+	return recovery.AdoptAssignment(s.getWorker(id).newHost(background.CPUPriorityRepair), assignment)
 }
 
 // startAdoption adopts, in the background, the assignment that a request has carried.

@@ -38,9 +38,9 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		return
 	}
 	s.recordPeerAssignment(request.Partition, &request.Assignment)
-	host := s.getWorker(request.Partition).newHost(background.UrgencyCatchUp)
+	host := s.getWorker(request.Partition).newHost(background.CPUPriorityCatchUp)
 	if request.Phase == protocol.ScanKeys {
-		host.processor.Urgency = background.UrgencyRepair
+		host.processor.CPUPriority = background.CPUPriorityRepair
 	}
 	answerScan := func(context.Context) {
 		defer host.processor.Release()
@@ -53,7 +53,7 @@ func (s *Service) handleScan(call rpc.Call, payload []byte) {
 		}
 		sendReply(reply)
 	}
-	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view && view.Floors.Merge(request.Floors) == view.Floors {
+	if view := host.GetPartition(); request.IsProbe() && view.Adopt(s.Node, &request.Assignment) == view && view.Watermarks.Merge(request.Watermarks) == view.Watermarks {
 		answerScan(s.ctx)
 		return
 	}
@@ -103,7 +103,7 @@ func (s *Service) startProbe() {
 			node := view.Assignment.Nodes[(view.Slot+1+offset)%protocol.SlotCount]
 			probes = append(probes, recovery.ScanCall{Node: node, Request: protocol.ScanRequest{Partition: id, Assignment: view.Assignment}})
 		}
-		s.startTask(func() { s.getWorker(id).newHost(background.UrgencyRepair).Scan(probes, nil) })
+		s.startTask(func() { s.getWorker(id).newHost(background.CPUPriorityRepair).Scan(probes, nil) })
 		return
 	}
 }

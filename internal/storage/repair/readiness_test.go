@@ -44,7 +44,7 @@ func testOneProbeAnswersTheHintsOfAllPartitions(t *testing.T) {
 	c.stop(peer)
 	c.start(peer)
 	sendProbe := func(partition protocol.PartitionID, isHint bool) *protocol.ScanReply {
-		host := prober.getWorker(partition).newHost(background.UrgencyRepair)
+		host := prober.getWorker(partition).newHost(background.CPUPriorityRepair)
 		request := protocol.ScanRequest{Partition: partition, Assignment: host.GetPartition().Assignment}
 		calls := []recovery.ScanCall{{Node: peer.service.Node, Request: request, IsHint: isHint}}
 		host.Scan(calls, nil)

@@ -216,7 +216,7 @@ func (s *Service) watchStore() {
 		if time.Now().After(nextReclaim) {
 			due = append(due, s.store.ListPartitions(engine.FilterReclaimable)...)
 			for id, view := range s.listPartitions() {
-				if view.CanRaiseMarkerFloor(view.Reclaimed) {
+				if view.CanRaiseMarkerWatermark(view.Reclaimed) {
 					due = append(due, id)
 				}
 			}

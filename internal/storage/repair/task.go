@@ -17,8 +17,8 @@ type taskHost struct {
 }
 
 // newHost must be followed by a Release of the processor if the task reads keys.
-func (w *worker) newHost(urgency background.Urgency) taskHost {
-	return taskHost{w, w.service.scheduler.NewProcessor(urgency)}
+func (w *worker) newHost(cpuPriority background.CPUPriority) taskHost {
+	return taskHost{w, w.service.scheduler.NewProcessor(cpuPriority)}
 }
 
 func (h taskHost) GetKey(key string) (protocol.KeyState, error) {

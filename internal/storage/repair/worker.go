@@ -48,7 +48,7 @@ func (s *Service) getWorker(id protocol.PartitionID) *worker {
 		service: s, id: id, changed: make(chan struct{}, 1), updateSemaphore: make(chan struct{}, 1),
 		progress: recovery.Progress{Rebuilding: true},
 	}
-	w.stepHost = w.newHost(background.UrgencyRepair)
+	w.stepHost = w.newHost(background.CPUPriorityRepair)
 	w.recovery = recovery.NewRecovery(w.stepHost, s.Timing, id)
 	s.workers[id].CompareAndSwap(nil, w)
 	return s.workers[id].Load()
@@ -119,8 +119,8 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 		return w.recovery.Step()
 	}
 	s, view := w.service, w.GetPartition()
-	if w.stepHost.processor.Urgency = background.UrgencyRepair; view != nil && view.IsHolder && !view.IsVoter() {
-		w.stepHost.processor.Urgency = background.UrgencyCatchUp
+	if w.stepHost.processor.CPUPriority = background.CPUPriorityRepair; view != nil && view.IsHolder && !view.IsVoter() {
+		w.stepHost.processor.CPUPriority = background.CPUPriorityCatchUp
 	}
 	if view.AwaitsJoin() {
 		return step(), nil

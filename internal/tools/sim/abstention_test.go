@@ -8,7 +8,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-//mutation:requires witnesses propose a target if there are too few voters
+//mutation:requires non-empty replicas propose a target if there are too few voters
 func TestRepairFinishesAWriteOnWhichEveryServerAbstains(t *testing.T) {
 	runScript(t, func(s *script) {
 		v2 := s.interrupt(requestPut, allSlots, span(0, 6))

@@ -41,7 +41,7 @@ func (s *script) copyToSelf(setsHeaders, keepsAge bool) *clientRequest {
 }
 
 //mutation:requires a postdated version stores its time
-func TestRaisedWriteFloorPostdatesNoAge(t *testing.T) {
+func TestRaisedWriteWatermarkPostdatesNoAge(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.put()
 		require.Greater(s.t, s.measureLeadAfterFastClocks(span(0, 9)), 364*day)

@@ -140,7 +140,7 @@ func TestEverybodyRestartsDuringReclaim(t *testing.T) {
 		runScript(t, func(s *script) {
 			s.enableRepair()
 			s.change(0, requestDelete)
-			s.raiseFloors()
+			s.raiseWatermarks()
 			s.stop(span(0, remainingCount))
 			s.waitForReclaim(span(remainingCount+1, 13))
 			s.restart(allSlots)
@@ -153,7 +153,7 @@ func TestEverybodyRestartsDuringReclaim(t *testing.T) {
 // Five markers and nine servers without one are also what remains of an acknowledged V1 after five
 // old disks were restored, so 404 could break the first promise.
 func TestEverybodyRestartsBesideFiveDisksThatOutliveTombstone(t *testing.T) {
-	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
+	runWithAndWithoutMarkerWatermarks(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		withV1 := s.now
 		s.change(0, requestDelete)

@@ -60,7 +60,7 @@ func (c *cluster) recordCommitted(k *key, version protocol.Version) {
 	if count := c.countPastHolders(k, version); count < commitQuorum {
 		c.fail(CheckVotes, "%s v%d is taken as committed with holder_count=%d", k.name, getRequestID(version.ID), count)
 	}
-	if later := c.findOvertaker(k, version, c.now); later != nil && later.version == k.committed {
+	if later := c.findInvalidator(k, version, c.now); later != nil && later.version == k.committed {
 		c.counters.add("conditional: replaced by a change that had failed long before")
 	}
 	k.committed = version
@@ -117,8 +117,8 @@ func (r *clientRequest) checkReadResult(state *protocol.State) {
 	c, version := r.cluster, state.ID.Version.ID
 	r.observedData = getRequestID(version)
 	values := state.SplitValues()
-	if values[protocol.RegisterAnnex] == "" {
-		values[protocol.RegisterAnnex] = strconv.Itoa(r.getObservedContent()) // A PUT writes the empty annex.
+	if values[protocol.RegisterChecksum] == "" {
+		values[protocol.RegisterChecksum] = strconv.Itoa(r.getObservedContent()) // A PUT writes the empty checksum register.
 	}
 	for register, value := range values[:valueRegisterCount] {
 		var err error
@@ -183,7 +183,7 @@ func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protoc
 // unnoticed.
 func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, started time.Duration) {
 	version := state.ID.Version
-	if c.checkOvertakenVersion(sender, k, version, started); !state.IsLive() || version.Compare(k.committed) <= 0 {
+	if c.checkInvalidatedVersion(sender, k, version, started); !state.IsLive() || version.Compare(k.committed) <= 0 {
 		return
 	}
 	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge
@@ -217,8 +217,8 @@ func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, s
 	}
 }
 
-// checkMarkerFloors requires that no marker floor of a witness denies the newest committed version, if that is live.
-func (c *cluster) checkMarkerFloors(k *key) {
+// checkMarkerWatermarks requires that no marker watermark of a non-empty replica denies the newest committed version, if that is live.
+func (c *cluster) checkMarkerWatermarks(k *key) {
 	var denying protocol.SlotSet
 	isLive := false
 	for slot := range protocol.AllSlots.All() {
@@ -226,12 +226,12 @@ func (c *cluster) checkMarkerFloors(k *key) {
 		state, partition := s.records[k.index], s.disk.partition
 		isLive = isLive || state.State.ID.Version == k.committed && state.State.IsLive()
 		if partition != nil && max(partition.ReplicaState, state.Abstention) <= protocol.ReplicaStale && state.State.Marker == nil &&
-			partition.MarkerFloor.Compare(k.committed.Timestamp) >= 0 {
+			partition.MarkerWatermark.Compare(k.committed.Timestamp) >= 0 {
 			denying.Add(slot)
 		}
 	}
 	if isLive && denying != 0 {
-		c.fail(CheckVotes, "witnesses %s have no marker of key %s, whose live version v%d is not above their marker floors",
+		c.fail(CheckVotes, "non-empty replicas %s have no marker of key %s, whose live version v%d is not above their marker watermarks",
 			formatSlots(denying), k.name, getRequestID(k.committed.ID))
 	}
 }

@@ -232,7 +232,7 @@ func TestLateRetryOfACompletionUndoesNoHeaderUpdate(t *testing.T) {
 	})
 }
 
-//mutation:requires servers that do not vote yet show the write floor
+//mutation:requires servers that do not vote yet show the write watermark
 func TestCompletionIsSupersededJustAfterARestartOfAllServers(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.restart(allSlots)
@@ -295,7 +295,7 @@ func (s *script) deleteOtherKey() *key {
 	return other
 }
 
-//mutation:requires the floors stay below the claim of an upload
+//mutation:requires the watermarks stay below the claim of an upload
 func TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
 	for _, isConditional := range []bool{false, true} {
 		runUploadScript(t, func(s *script, u *upload) {
@@ -323,10 +323,10 @@ func TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
 	}
 }
 
-// Slot 0, which raises the floors, stays a voter without the claim.
+// Slot 0, which raises the watermarks, stays a voter without the claim.
 //
-//mutation:requires the floors stay below the claims in all backlogs
-func TestFloorsStayBelowAClaimThatTheFirstSlotLacks(t *testing.T) {
+//mutation:requires the watermarks stay below the claims in all backlogs
+func TestWatermarksStayBelowAClaimThatTheFirstSlotLacks(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		first := s.getHolder(0)
 		lost := s.hold(ofKey(u.recordKey, commitsTo(only(0))), ofKey(u.recordKey, confirmsTo(only(0))), ofKey(u.recordKey, requestsTo(protocol.RequestBallot, only(0))),
@@ -351,7 +351,7 @@ func (s *script) beginClaimResolution() *clientRequest {
 	return s.sendRequest(1, r)
 }
 
-// reclaimAfterClaimResolution requires that the floors pass the claim once it is resolved.
+// reclaimAfterClaimResolution requires that the watermarks pass the claim once it is resolved.
 func (s *script) reclaimAfterClaimResolution() {
 	other := s.deleteOtherKey()
 	s.enableRepair()
@@ -394,7 +394,7 @@ func TestResolvedConditionalClaimDelaysNoTombstoneAndPermitsARetry(t *testing.T)
 	})
 }
 
-//mutation:requires a claim below the write floor does not count as published
+//mutation:requires a claim below the write watermark does not count as published
 func TestClaimThatACreateHasPassedIsNotMarkedAsPublished(t *testing.T) {
 	runUploadScript(t, func(s *script, _ *upload) {
 		s.decideWithoutCommit()

@@ -6,8 +6,8 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// IsDisconnected implements protocol.Client.
-func (r *clientRequest) IsDisconnected() bool { return !r.losesFIN && r.hasLeftBy(r.cluster.now) }
+// IsCanceled implements protocol.Client.
+func (r *clientRequest) IsCanceled() bool { return !r.losesFIN && r.hasLeftBy(r.cluster.now) }
 
 // IsAuthorizationPending implements protocol.Client.
 func (r *clientRequest) IsAuthorizationPending() bool { return false }

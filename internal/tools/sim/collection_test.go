@@ -76,7 +76,7 @@ func TestWriteBackCountsNoUnlistedFragment(t *testing.T) {
 	})
 }
 
-//mutation:requires a new holder removes its unconfirmed leftover markers
+//mutation:requires a new holder removes its unconfirmed markers of an earlier assignment
 func TestReadWritesBackNoMarkerOfAReturningHolder(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		unfinished := s.interrupt(requestPut, allSlots, only(9))

@@ -63,12 +63,12 @@ func (s *script) dropFragments(put *clientRequest, slots protocol.SlotSet) {
 	}
 }
 
-// raiseFloors lets every slot reclaim its present record, as two rounds with all slots up do.
-func (s *script) raiseFloors() {
-	floor := s.getHolder(0).records[0].GetReclaimTimestamp()
+// raiseWatermarks lets every slot reclaim its present record, as two rounds with all slots up do.
+func (s *script) raiseWatermarks() {
+	watermark := s.getHolder(0).records[0].GetReclaimTimestamp()
 	s.forEachHolder(allSlots, func(holder *server) {
 		raised := *holder.disk.partition
-		raised.Floors = protocol.Floors{Reclaim: floor, Create: floor, Write: floor}
+		raised.Watermarks = protocol.Watermarks{Reclaim: watermark, Create: watermark, Write: watermark}
 		holder.publishPartition(&raised)
 	})
 }
@@ -184,7 +184,7 @@ func TestUnfinishedPutCoversTheChosenProposal(t *testing.T) {
 		s.eraseReservations() // A reservation would delay the second ballot beyond the end of the first.
 		s.hold(s.via(0, readsTo(span(4, 9))), s.via(0, preparesTo(span(0, 3))))
 		second := s.beginIf(0, requestPut, s.v1)
-		s.wait(replyTimeout + 500*time.Millisecond) // Its survey of the unfinished PUT times out.
+		s.wait(replyTimeout + 500*time.Millisecond) // Its query of the unfinished PUT times out.
 		commits.release()
 		s.requireOutcome(first, outcomeSuccess)
 		s.wait(timing.Deadline)
@@ -226,7 +226,7 @@ func runTwoCreatesDuringReclaim(t *testing.T, readDelay time.Duration) {
 	runScript(t, func(s *script) {
 		s.enableRepair()
 		s.change(0, requestDelete)
-		s.raiseFloors()
+		s.raiseWatermarks()
 		s.forEachHolder(span(0, 4), func(holder *server) { holder.isDiskFull = true })
 		s.waitForReclaim(span(5, 13))
 		s.isRepairDisabled = true
@@ -244,7 +244,7 @@ func runTwoCreatesDuringReclaim(t *testing.T, readDelay time.Duration) {
 	})
 }
 
-//mutation:requires floors rise only after a survey
+//mutation:requires watermarks rise only after a query
 func TestFailedPutIsWrittenBackDuringCreate(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, func(s *script) {
 		s.upgrade = noUpgrade // At version 4 the create needs the promise of slot 0.
@@ -290,18 +290,18 @@ func TestAbortOutbidsCompletion(t *testing.T) {
 	})
 }
 
-// The winner's commit is not confirmed yet, so the survey finds neither the fragments nor a reason for their absence.
-func TestLoserDiscardsItsFragmentsDuringAnotherSurvey(t *testing.T) {
+// The winner's commit is not confirmed yet, so the query finds neither the fragments nor a reason for their absence.
+func TestLoserDiscardsItsFragmentsDuringAnotherQuery(t *testing.T) {
 	runScript(t, func(s *script) {
 		accepts := s.hold(s.via(0, acceptsTo(span(1, 13))))
-		surveys := s.hold(s.via(1, func(m *message) bool { return readsTo(allSlots)(m) && m.call.request.Verify }))
-		loser, surveyor := s.beginIf(0, requestPut, s.v1), s.beginIf(1, requestPut, s.v1)
+		queries := s.hold(s.via(1, func(m *message) bool { return readsTo(allSlots)(m) && m.call.request.Verify }))
+		loser, inventoryQuerier := s.beginIf(0, requestPut, s.v1), s.beginIf(1, requestPut, s.v1)
 		s.hold(preparesTo(only(0)), confirmsTo(allSlots))
 		s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 		accepts.release()
 		s.requireOutcome(loser, outcomeMismatch)
-		surveys.release()
-		s.requireOutcome(surveyor, outcomeMismatch)
+		queries.release()
+		s.requireOutcome(inventoryQuerier, outcomeMismatch)
 	})
 }
 
@@ -379,12 +379,12 @@ func TestProposalWithoutFragmentsIsCancelled(t *testing.T) {
 	})
 }
 
-//mutation:requires tombstones are reclaimed only below the reclaim floor
+//mutation:requires tombstones are reclaimed only below the reclaim watermark
 func TestPendingCreateOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.keyCount = 2 }, func(s *script) {
 		s.abandonProposal(requestPut, nil, allSlots, 0)
 		s.requireOutcome(s.sendRequest(0, s.newRequest(requestDelete, s.keys[1])), outcomeSuccess)
-		// A backlog without fragments leaves only the floors to hold the tombstone.
+		// A backlog without fragments leaves only the watermarks to hold the tombstone.
 		s.forEachHolder(allSlots, func(holder *server) {
 			holder.applyMutation(s.key, &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: holder.records[0].Fragments[0]})
 		})

@@ -103,7 +103,7 @@ func (c *cluster) checkConvergence() {
 	isIdle := false
 	for end := c.now + convergenceTimeout; !isIdle && c.now < end && c.violation == nil; {
 		isIdle = c.runUntil(min(collectorInterval, end-c.now), func() bool { return len(c.queue.heap) == 0 })
-		if c.upload != nil && !c.upload.isHiddenFromFloors && c.upload.limitsFloors() {
+		if c.upload != nil && !c.upload.isHiddenFromWatermarks && c.upload.limitsWatermarks() {
 			// Unlike a real proxy, a simulated one can keep an older map of the current epoch for good.
 			c.proxies[0].learnAssignment(&c.assignment)
 			c.runRequest(c.proxies[0], c.upload.newResolution())

@@ -157,7 +157,7 @@ func TestOldDiskOutlivesTombstone(t *testing.T) {
 
 //mutation:requires old disks do not outvote a reclaimed tombstone
 func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
-	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
+	runWithAndWithoutMarkerWatermarks(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		withV1 := s.now
 		s.change(0, requestDelete)
@@ -174,7 +174,7 @@ func TestOldDisksOutliveTombstoneWhileNobodyVotes(t *testing.T) {
 
 //mutation:requires a read does not write back a tombstone that may be reclaimed
 func TestOldTombstoneDoesNotResurrectNewerVersion(t *testing.T) {
-	runWithAndWithoutMarkerFloors(t, func(s *script, expected outcome) {
+	runWithAndWithoutMarkerWatermarks(t, func(s *script, expected outcome) {
 		s.enableRepair()
 		s.change(0, requestDelete)
 		withOldTombstone := s.now
@@ -201,7 +201,7 @@ func TestPutAfterReclaimOfTombstoneFromFuture(t *testing.T) {
 		s.stepServerClocks(24 * time.Hour)
 		s.change(1, requestDelete)
 		s.stepServerClocks(-24 * time.Hour)
-		s.raiseFloors()
+		s.raiseWatermarks()
 		s.stop(only(13))
 		s.waitForReclaim(span(0, 12))
 		v2 := s.put()

@@ -74,7 +74,7 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 		if s.disk.partition == nil || !partition.Assignment.Equal(s.disk.partition.Assignment) {
 			s.wakeRecovery()
 		}
-		c.counters.addIf(s.disk.partition != nil && partition.MarkerFloor.Compare(s.disk.partition.MarkerFloor) > 0, "collection: raised a marker floor")
+		c.counters.addIf(s.disk.partition != nil && partition.MarkerWatermark.Compare(s.disk.partition.MarkerWatermark) > 0, "collection: raised a marker watermark")
 		if old := s.disk.partition; old != nil && old.ReplicaState == protocol.ReplicaEmpty && partition.ReplicaState == protocol.ReplicaStale {
 			s.inheritLoss(partition)
 		}
@@ -86,7 +86,7 @@ func (s *server) publishPartition(partition *protocol.Partition) {
 				c.raiseTolerance(c.getRequest(k.committed.ID))
 			}
 			c.checkVoters(k)
-			c.checkMarkerFloors(k)
+			c.checkMarkerWatermarks(k)
 		}
 		s.notifyChange()
 	}
@@ -208,7 +208,7 @@ func (s *server) applyMutation(k *key, mutation *protocol.Mutation) {
 		c.checkFenceOrigin(k, &state.State.ID)
 	}
 	c.checkRetirement(s, k, retired)
-	c.checkMarkerFloors(k)
+	c.checkMarkerWatermarks(k)
 	if mutation.Kind == protocol.MutationAbstain {
 		c.checkVoters(k)
 	}

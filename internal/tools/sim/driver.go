@@ -28,8 +28,8 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
-	// isDisconnected says that it was an error, and isCorrupt that the reply showed a fragment to be corrupt.
-	isDisconnected, isCorrupt bool
+	// isCanceled says that it was an error, and isCorrupt that the reply showed a fragment to be corrupt.
+	isCanceled, isCorrupt bool
 	// hasFailedProbe says that the server found a fragment of the probed version corrupt.
 	hasFailedProbe bool
 }
@@ -256,7 +256,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	}
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
-	if call.isDisconnected = reply == nil; reply != nil {
+	if call.isCanceled = reply == nil; reply != nil {
 		if call.status = reply.Status; reply.Status == protocol.StatusOK {
 			reply.WallNanos = call.wallNanos
 		}

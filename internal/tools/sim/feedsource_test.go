@@ -51,8 +51,8 @@ func TestFeedSourceFailsAfterTheOtherScansHaveEnded(t *testing.T) {
 	})
 }
 
-//mutation:requires catch-up scans the feed of every witness
-func TestRestoredWitnessLacksACompleteState(t *testing.T) {
+//mutation:requires catch-up scans the feed of every non-empty replica
+func TestRestoredNonEmptyReplicaLacksACompleteState(t *testing.T) {
 	runScript(t, func(s *script) {
 		beforePut := s.now
 		s.wait(time.Second)

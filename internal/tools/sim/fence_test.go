@@ -170,7 +170,7 @@ func TestTwoFailedChangesReplaceNoConditionalPut(t *testing.T) {
 
 // The second failed change, which follows the acknowledged PUT, makes 10 slots hold the first or a newer version.
 //
-//mutation:requires an overtaken version is preferred to a fenced one
+//mutation:requires an invalidated version is preferred to a fenced one
 func TestSecondFailedChangeDoesNotCommitFencedOne(t *testing.T) {
 	runFenceScript(t, func(s *script, kind requestKind) {
 		swap := s.swapAfterHiddenChange(kind, span(0, 3), s.v1)

@@ -77,8 +77,8 @@ func formatConsensus(c *protocol.Consensus) string {
 	if !c.Reserved.IsZero() {
 		text += " reserved=" + formatStateID(&c.Reserved.Write) + "," + formatStateID(&c.Reserved.Update)
 	}
-	if !c.WriteFloor.IsZero() {
-		text += fmt.Sprint(" write_floor=", c.WriteFloor.Nanos())
+	if !c.WriteWatermark.IsZero() {
+		text += fmt.Sprint(" write_watermark=", c.WriteWatermark.Nanos())
 	}
 	return text
 }

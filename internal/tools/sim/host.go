@@ -152,7 +152,7 @@ func (h host) ListReclaimable(after, highest uint64, limit int) ([]protocol.Reco
 }
 
 func (h host) VisitUploadRecords(visit func(*protocol.State)) error {
-	if u := h.cluster.upload; u != nil && !u.isHiddenFromFloors {
+	if u := h.cluster.upload; u != nil && !u.isHiddenFromWatermarks {
 		visit(&h.records[u.recordKey.index].State)
 	}
 	return nil

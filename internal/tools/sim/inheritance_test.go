@@ -15,7 +15,7 @@ import (
 func TestTombstonesStayWhileASlotIsJoining(t *testing.T) {
 	runScript(t, func(s *script) {
 		deletion := s.change(0, requestDelete)
-		s.raiseFloors()
+		s.raiseWatermarks()
 		predecessor := s.removeHolder(1)
 		s.stop(only(1))
 		s.enableRepair()
@@ -28,7 +28,7 @@ func TestTombstonesStayWhileASlotIsJoining(t *testing.T) {
 }
 
 //mutation:requires no slot is inherited from a wiped disk
-func TestNewHolderOfAWipedDiskIsNoWitness(t *testing.T) {
+func TestNewHolderOfAWipedDiskIsNoNonEmptyReplica(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.stop(span(9, 13))
 		s.restart(span(0, 8))

@@ -258,7 +258,7 @@ func TestReturningHolderCatchesUp(t *testing.T) {
 	})
 }
 
-//mutation:requires a new holder removes its unconfirmed leftover markers
+//mutation:requires a new holder removes its unconfirmed markers of an earlier assignment
 func TestMarkerOfPartlyCollectedWriteIsNotCommitted(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		unfinished := s.interrupt(requestPut, allSlots, only(10))
@@ -285,7 +285,7 @@ func TestNewHoldersInheritTheirSlots(t *testing.T) {
 	})
 }
 
-func TestNewHolderIsNoWitnessAtOnce(t *testing.T) {
+func TestNewHolderIsNoNonEmptyReplicaAtOnce(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		withV1 := s.now
 		missed := s.hold(commitsTo(span(10, 13)), confirmsTo(span(10, 13)))
@@ -305,10 +305,10 @@ func TestNewHolderIsNoWitnessAtOnce(t *testing.T) {
 	})
 }
 
-// With 4 old disks, too few witnesses have reclaimed the tombstone to contradict the marker by themselves.
+// With 4 old disks, too few non-empty replicas have reclaimed the tombstone to contradict the marker by themselves.
 //
-//mutation:requires only witnesses outvote a reclaimed tombstone
-//mutation:requires a witness has no leftover markers
+//mutation:requires only non-empty replicas outvote a reclaimed tombstone
+//mutation:requires a non-empty replica has no markers of an earlier assignment
 func TestReturningHoldersDoNotReviveDeletedObject(t *testing.T) {
 	for _, restored := range []protocol.SlotSet{span(4, 5), span(4, 7)} {
 		runReturningHoldersScript(t, restored, false)
@@ -316,7 +316,7 @@ func TestReturningHoldersDoNotReviveDeletedObject(t *testing.T) {
 	}
 }
 
-func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet, hasMarkerFloors bool) {
+func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet, hasMarkerWatermarks bool) {
 	runMembershipScript(t, func(s *script) {
 		withV1 := s.now
 		former := s.moveSlots(span(0, 3))
@@ -324,8 +324,8 @@ func runReturningHoldersScript(t *testing.T, restored protocol.SlotSet, hasMarke
 		s.waitForJoins()
 		s.change(0, requestDelete)
 		s.waitForReclaim(allSlots)
-		if !hasMarkerFloors {
-			s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.MarkerFloor = protocol.DataTimestamp{} })
+		if !hasMarkerWatermarks {
+			s.forEachHolder(allSlots, func(holder *server) { holder.disk.partition.MarkerWatermark = protocol.DataTimestamp{} })
 		}
 		for slot, holder := range former {
 			require.True(s.t, s.tryChangeHolder(protocol.Slot(slot), holder))

@@ -45,22 +45,22 @@ func (s *script) eraseReservations() {
 	})
 }
 
-// eraseMarkerFloors removes the marker floors, which version 2 did not raise when it reclaimed a tombstone.
-func (s *script) eraseMarkerFloors() {
+// eraseMarkerWatermarks removes the marker watermarks, which version 2 did not raise when it reclaimed a tombstone.
+func (s *script) eraseMarkerWatermarks() {
 	for _, server := range s.servers {
 		if server.disk.partition != nil {
 			partition := *server.disk.partition
-			partition.MarkerFloor = protocol.DataTimestamp{}
+			partition.MarkerWatermark = protocol.DataTimestamp{}
 			server.editDisk().partition = &partition
 		}
 	}
 }
 
-// permitReclaim lets the servers reclaim the tombstone of k as version 1 did: without a survey or a write floor.
+// permitReclaim lets the servers reclaim the tombstone of k as version 1 did: without a query or a write watermark.
 func (s *script) permitReclaim(k *key) {
 	s.forEachHolder(allSlots, func(holder *server) {
 		partition := *holder.disk.partition
-		partition.Floors.Reclaim = holder.records[k.index].State.ID.Version.Timestamp
+		partition.Watermarks.Reclaim = holder.records[k.index].State.ID.Version.Timestamp
 		holder.publishPartition(&partition)
 	})
 }

@@ -85,10 +85,10 @@ func (r *clientRequest) setsRegister(register protocol.Register) bool {
 	return r.kind.getRegister() == register
 }
 
-// makeSelfCopy turns a header update into a self-copy. One that keeps the headers sets the annex, as does every fourth other.
+// makeSelfCopy turns a header update into a self-copy. One that keeps the headers sets the checksum register, as does every fourth other.
 func (r *clientRequest) makeSelfCopy(setsHeaders, setsTags bool) *clientRequest {
 	r.procedure = (*executor).runSelfCopy
-	r.copiedRegisters = [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags, protocol.RegisterAnnex: !setsHeaders || r.id%4 == 0}
+	r.copiedRegisters = [...]bool{protocol.RegisterHeaders: setsHeaders, protocol.RegisterTags: setsTags, protocol.RegisterChecksum: !setsHeaders || r.id%4 == 0}
 	r.keepsAge = !setsHeaders && !setsTags && r.id%2 == 0
 	return r
 }
@@ -109,8 +109,8 @@ func (e *executor) runSelfCopy() {
 	if r.setsRegister(protocol.RegisterTags) {
 		selfCopy.Tags = &value
 	}
-	if r.setsRegister(protocol.RegisterAnnex) {
-		selfCopy.Annex = value
+	if r.setsRegister(protocol.RegisterChecksum) {
+		selfCopy.ChecksumRegister = value
 	}
 	e.observeDriver = r.attachDriver
 	r.recordCall()

@@ -45,21 +45,21 @@ func TestSelfCopyKeepsTheDateOfAConcurrentOne(t *testing.T) {
 	}
 }
 
-func TestSelfCopyKeepsTheAnnexOfAConcurrentOne(t *testing.T) {
+func TestSelfCopyKeepsTheChecksumRegisterOfAConcurrentOne(t *testing.T) {
 	runScript(t, func(s *script) {
 		commits := s.hold(s.via(0, commitsTo(allSlots)))
 		headers := s.sendRequest(0, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(true, false))
-		annex := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
+		checksumRegister := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
 		commits.release()
 		s.requireOutcome(headers, outcomeSuccess)
 		for proxyIndex := range s.proxies {
 			head := s.requireOutcome(s.begin(proxyIndex, requestHead), outcomeSuccess)
-			require.Equal(s.t, [...]int{headers.id, s.v1.id, annex.id}, head.observedValues)
+			require.Equal(s.t, [...]int{headers.id, s.v1.id, checksumRegister.id}, head.observedValues)
 		}
 	})
 }
 
-func TestFailedSelfCopyUndoesNoLaterAnnex(t *testing.T) {
+func TestFailedSelfCopyUndoesNoLaterChecksumRegister(t *testing.T) {
 	for _, replacesHeaders := range []bool{false, true} {
 		runScript(t, func(s *script) {
 			commits := s.hold(commitsTo(span(4, 13)))
@@ -68,10 +68,10 @@ func TestFailedSelfCopyUndoesNoLaterAnnex(t *testing.T) {
 			commits.discard()
 			s.stop(span(0, 3))
 			s.wait(3 * time.Second)
-			annex := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
+			checksumRegister := s.requireOutcome(s.sendRequest(1, s.newRequest(requestUpdateHeaders, s.key).makeSelfCopy(false, false)), outcomeSuccess)
 			s.restart(span(0, 3))
 			s.requireConvergence()
-			require.Equal(s.t, annex.id, s.change(1, requestHead).observedValues[protocol.RegisterAnnex])
+			require.Equal(s.t, checksumRegister.id, s.change(1, requestHead).observedValues[protocol.RegisterChecksum])
 		})
 	}
 }

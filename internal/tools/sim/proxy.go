@@ -174,7 +174,7 @@ func (p *proxy) endRequest(r *clientRequest, operation result, err error) {
 	case errors.Is(r.err, protocol.ErrNotFound), errors.Is(r.err, protocol.ErrPreconditionFailed):
 		r.recordReturn(outcomeNotFound)
 		return
-	case errors.Is(r.err, protocol.ErrAbandoned) && r.IsDisconnected(), r.err != nil && r.isProbePending && r.hasLeftBy(p.cluster.now):
+	case errors.Is(r.err, protocol.ErrAbandoned) && r.IsCanceled(), r.err != nil && r.isProbePending && r.hasLeftBy(p.cluster.now):
 		p.cluster.counters.add("client: disconnected before the commit")
 		r.recordReturn(outcomeRefused)
 		return

@@ -9,7 +9,7 @@ import (
 )
 
 // In these scripts a change of one key fails, a later tombstone of another key is
-// reclaimed by cluster version 1 before repair has finished that change, and all servers restart. From cluster version 2, the floors
+// reclaimed by cluster version 1 before repair has finished that change, and all servers restart. From cluster version 2, the watermarks
 // would keep that tombstone.
 
 func runScriptWithTwoKeys(t *testing.T, body func(s *script)) {
@@ -27,7 +27,7 @@ func (s *script) restartAfterLaterTombstone() {
 	s.forEachHolder(allSlots, (*server).storeCursors)
 	s.permitReclaim(s.keys[1])
 	s.wait(2 * timing.ReclaimAge)
-	s.eraseMarkerFloors()
+	s.eraseMarkerWatermarks()
 	s.restart(allSlots)
 	writeBacks.discard()
 }
@@ -41,7 +41,7 @@ func TestFailedDeleteBelowTheReclaimedTimestampDoesNotHideTheObject(t *testing.T
 		failed := s.interrupt(requestDelete, 0, span(0, 3))
 		s.restartAfterLaterTombstone()
 		s.requireData(v1)
-		// With 9 witnesses of the object, only the tombstone is current, so a 404 has to commit it.
+		// With 9 non-empty replicas of the object, only the tombstone is current, so a 404 has to commit it.
 		s.wipeDisks(only(12))
 		for _, kind := range []requestKind{requestHead, requestGet} {
 			s.requireOutcome(s.begin(0, kind), outcomeNotFound)

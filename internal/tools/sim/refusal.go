@@ -86,7 +86,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		if call.isResolved {
 			latency = call.resolvedAt - call.sentAt
 		}
-		if call.isDisconnected && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
+		if call.isCanceled && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
 			// One lost connection does not make a server unreachable, but it does cost a request.
 			disconnected.Add(call.slot)
 			hasFailedMidway = true
@@ -123,7 +123,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 }
 
 func (call *call) isRefusedCommit() bool {
-	return call.request.Kind == protocol.RequestCommit && call.status == protocol.StatusFailed && !call.isDisconnected && !call.isUnsent && !call.isRerouted
+	return call.request.Kind == protocol.RequestCommit && call.status == protocol.StatusFailed && !call.isCanceled && !call.isUnsent && !call.isRerouted
 }
 
 func (r *clientRequest) findRefusedWriteBacks() (slots protocol.SlotSet) {
@@ -222,7 +222,7 @@ func (c *cluster) canReadVersion(r *clientRequest, views []slotView, sources []*
 	if !hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) <= 0 }) {
 		return false
 	}
-	if isSettled(views, version) || isOvertaken(views, version) || isFenced(views, version) || r.hasSeenOvertaken(views, version) {
+	if isSettled(views, version) || isInvalidated(views, version) || isFenced(views, version) || r.hasSeenInvalidated(views, version) {
 		return false
 	}
 	if !version.IsZero() && version.Compare(r.key.reclaimed) <= 0 && !hasVoterWith(views, version) {

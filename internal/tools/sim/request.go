@@ -173,8 +173,8 @@ func (r *clientRequest) formatOutcome() string {
 		return "disconnected"
 	}
 	if r.kind.isRead() {
-		return fmt.Sprintf("data=%d headers=%d tags=%d annex=%d", r.observedData,
-			r.observedValues[protocol.RegisterHeaders], r.observedValues[protocol.RegisterTags], r.observedValues[protocol.RegisterAnnex])
+		return fmt.Sprintf("data=%d headers=%d tags=%d checksum register=%d", r.observedData,
+			r.observedValues[protocol.RegisterHeaders], r.observedValues[protocol.RegisterTags], r.observedValues[protocol.RegisterChecksum])
 	}
 	return "ok"
 }

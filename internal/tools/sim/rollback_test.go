@@ -6,11 +6,11 @@ import (
 	"ecstore/internal/protocol"
 )
 
-//mutation:requires 7 witnesses that have reclaimed a tombstone contradict any number of old disks
+//mutation:requires 7 non-empty replicas that have reclaimed a tombstone contradict any number of old disks
 func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 	for _, lastRestored := range []protocol.Slot{5, 6} {
 		runFastReadScript(t, func(s *script, _ protocol.SlotSet) {
-			s.omitsMarkerFloors = true
+			s.omitsMarkerWatermarks = true
 			s.enableRepair()
 			withV1 := s.now
 			s.change(0, requestDelete)
@@ -26,11 +26,11 @@ func TestSixOrSevenOldDisksBringBackNoDeletedObject(t *testing.T) {
 	}
 }
 
-// runWithAndWithoutMarkerFloors passes body the outcome of a read that only marker floors can decide.
-func runWithAndWithoutMarkerFloors(t *testing.T, body func(s *script, expected outcome)) {
+// runWithAndWithoutMarkerWatermarks passes body the outcome of a read that only marker watermarks can decide.
+func runWithAndWithoutMarkerWatermarks(t *testing.T, body func(s *script, expected outcome)) {
 	runScript(t, func(s *script) { body(s, outcomeNotFound) })
 	runScript(t, func(s *script) {
-		s.omitsMarkerFloors = true
+		s.omitsMarkerWatermarks = true
 		body(s, outcomeRefused)
 	})
 }
@@ -45,7 +45,7 @@ func (s *script) restoreAfterReclaim(restored protocol.SlotSet) {
 	s.restoreDisks(restored, withV1)
 }
 
-//mutation:requires a marker floor contradicts any number of old disks
+//mutation:requires a marker watermark contradicts any number of old disks
 func TestOldDisksBringBackNoDeletedObject(t *testing.T) {
 	for name, test := range map[string]struct {
 		restored, stopped protocol.SlotSet
@@ -75,9 +75,9 @@ func TestOldDisksBringBackNoDeletedObject(t *testing.T) {
 	}
 }
 
-// Without marker floors, the replies equal those of a deleted object with 6 old disks and 4 servers down.
+// Without marker watermarks, the replies equal those of a deleted object with 6 old disks and 4 servers down.
 //
-//mutation:requires the marker floor waits for the markers in the backlogs
+//mutation:requires the marker watermark waits for the markers in the backlogs
 func TestObjectThatFourReclaimingServersMissedStaysReadable(t *testing.T) {
 	runScriptWithTwoKeys(t, func(s *script) {
 		missed := s.hold(landsTo(span(10, 13)), commitsTo(span(10, 13)), confirmsTo(span(10, 13)))

@@ -34,8 +34,8 @@ type script struct {
 	rules []*rule
 	// v1 is acknowledged and complete on all slots when the script begins, unless it begins empty.
 	v1 *clientRequest
-	// omitsMarkerFloors makes waitForReclaim leave the state of a reclaim at cluster version 2.
-	omitsMarkerFloors bool
+	// omitsMarkerWatermarks makes waitForReclaim leave the state of a reclaim at cluster version 2.
+	omitsMarkerWatermarks bool
 }
 
 func runScript(t *testing.T, body func(s *script)) {
@@ -369,8 +369,8 @@ func (s *script) waitForReclaim(slots protocol.SlotSet) {
 	s.waitUntil("the tombstone is reclaimed", func() bool {
 		return slots&^s.findSlots(func(_ *server, state *protocol.KeyState) bool { return state.IsEmpty() }) == 0
 	})
-	if s.omitsMarkerFloors {
-		s.eraseMarkerFloors()
+	if s.omitsMarkerWatermarks {
+		s.eraseMarkerWatermarks()
 	}
 }
 
@@ -384,7 +384,7 @@ func (s *script) requireConvergence() {
 	s.t.Helper()
 	s.enableRepair()
 	if s.upload != nil {
-		s.upload.isHiddenFromFloors = true // Scripts repeat a completion after the tombstones above its claim are reclaimed.
+		s.upload.isHiddenFromWatermarks = true // Scripts repeat a completion after the tombstones above its claim are reclaimed.
 	}
 	s.checkConvergence()
 	s.requireNoViolation()

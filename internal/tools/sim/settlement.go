@@ -112,11 +112,11 @@ func (c *cluster) checkUnsettledRefusal(r *clientRequest) (isUnsettled bool) {
 	return true
 }
 
-// isSettled reports whether views prove the unconditional version uncommitted, and show a write floor that covers it. A
+// isSettled reports whether views prove the unconditional version uncommitted, and show a write watermark that covers it. A
 // read must then not write version back.
 func isSettled(views []slotView, version protocol.Version) bool {
 	return version.Rank == 0 && hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) < 0 }) &&
 		slices.ContainsFunc(views, func(v slotView) bool {
-			return v.Consensus != nil && v.Consensus.WriteFloor.Compare(version.Timestamp) >= 0
+			return v.Consensus != nil && v.Consensus.WriteWatermark.Compare(version.Timestamp) >= 0
 		})
 }

@@ -67,9 +67,11 @@ func (s *script) restartTenWithOldDisk(at time.Duration) {
 	s.restart(span(1, 9))
 }
 
-// floorsTo matches the prepares that store a write floor.
-func floorsTo(slots protocol.SlotSet) matcher {
-	return func(m *message) bool { return preparesTo(slots)(m) && !m.call.request.Consensus.WriteFloor.IsZero() }
+// watermarksTo matches the prepares that store a write watermark.
+func watermarksTo(slots protocol.SlotSet) matcher {
+	return func(m *message) bool {
+		return preparesTo(slots)(m) && !m.call.request.Consensus.WriteWatermark.IsZero()
+	}
 }
 
 //mutation:requires a conditional change passes only settled versions
@@ -220,9 +222,9 @@ func TestMarkerArrivesDuringTheFirstPrepare(t *testing.T) {
 	})
 }
 
-// The clocks are behind, so the PUT takes the lowest timestamp that it may. Its reservation follows the write floor.
+// The clocks are behind, so the PUT takes the lowest timestamp that it may. Its reservation follows the write watermark.
 //
-//mutation:requires a version exceeds the write floor of a concurrent settlement
+//mutation:requires a version exceeds the write watermark of a concurrent settlement
 func TestSettlementRefusesNoConcurrentChange(t *testing.T) {
 	runSettlementScript(t, func(s *script, kind requestKind) {
 		s.failWithClockSkew(requestDelete, 0, time.Hour)
@@ -238,7 +240,7 @@ func TestSettlementRefusesNoConcurrentChange(t *testing.T) {
 // A read of 10 restarted servers returns the newest of their markers.
 //
 //mutation:requires a conditional version sorts above the settled ones
-//mutation:requires a write floor exceeds the settled timestamp
+//mutation:requires a write watermark exceeds the settled timestamp
 func TestOldDiskReplacesNoConditionalPut(t *testing.T) {
 	runSettlementScript(t, func(s *script, kind requestKind) {
 		_, withMarker := s.loseOnlyMarker(kind)

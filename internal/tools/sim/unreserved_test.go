@@ -4,7 +4,7 @@ import "testing"
 
 // A change that failed at cluster version 1 or 2 has left no reservation, so no settlement knows of it.
 //
-//mutation:requires a version of format 4 overtakes an unreserved one
+//mutation:requires a version of format 4 invalidates an unreserved one
 func TestFailedChangeOfVersion2ReplacesNoConditionalChange(t *testing.T) {
 	for _, conditionalKind := range []requestKind{requestPut, requestDelete} {
 		runAtBothVersions(t, func(s *script, kind requestKind) {

@@ -26,8 +26,8 @@ type upload struct {
 	landedVersions []protocol.VersionID
 	// modification is the date of the latest version that an attempt has built.
 	modification protocol.Modification
-	// isHiddenFromFloors lets the floors pass a claim, as they do in the release of cluster version 2. Only scripts set it.
-	isHiddenFromFloors bool
+	// isHiddenFromWatermarks lets the watermarks pass a claim, as they do in the release of cluster version 2. Only scripts set it.
+	isHiddenFromWatermarks bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration
 	// copyInterruptionCount is the number of further copies that fail with protocol.ErrCopyInterrupted.
@@ -98,8 +98,8 @@ func (u *upload) abortUpload(e *executor) error {
 	return err
 }
 
-// limitsFloors reports whether a holder has a claim that the floors must not pass.
-func (u *upload) limitsFloors() bool {
+// limitsWatermarks reports whether a holder has a claim that the watermarks must not pass.
+func (u *upload) limitsWatermarks() bool {
 	for slot := range protocol.AllSlots.All() {
 		if !protocol.FindClaimedTimestamp(&u.cluster.getHolder(slot).records[u.recordKey.index].State).IsZero() {
 			return true

@@ -52,7 +52,7 @@ func TestRetriedCompletionCommitsAFailedChangeWithAMarker(t *testing.T) {
 	})
 }
 
-// The object cannot move above the failed change, so only the write floor protects it.
+// The object cannot move above the failed change, so only the write watermark protects it.
 //
 //mutation:requires a settled version is not written back
 //mutation:requires a proposer commits no settled version
@@ -137,7 +137,7 @@ func TestSettlementAboveAnOverwriteRepublishesNoCompletion(t *testing.T) {
 	})
 }
 
-//mutation:requires a reservation below the write floor of its key does not count
+//mutation:requires a reservation below the write watermark of its key does not count
 func TestCompletionIsRetriedBetweenASettlementAndItsCommit(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		base := s.leaveExpiredClaim()
@@ -158,11 +158,11 @@ func TestCompletionIsRetriedBetweenASettlementAndItsCommit(t *testing.T) {
 func TestRepeatedReservationStopsASettlement(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		base := s.leaveExpiredClaim()
-		floors, commits := s.hold(floorsTo(allSlots)), s.hold(s.via(0, commitsOf(s.key)))
+		watermarks, commits := s.hold(watermarksTo(allSlots)), s.hold(s.via(0, commitsOf(s.key)))
 		swap := s.beginIf(1, requestPut, base)
 		retry := s.sendRequest(0, u.newCompletion(true))
 		s.waitUntil("the retry has sent its commit", func() bool { return len(commits.held) > 0 })
-		floors.release()
+		watermarks.release()
 		commits.release()
 		s.requireOutcome(retry, outcomeSuccess)
 		s.requireOutcome(swap, outcomeMismatch)
@@ -170,7 +170,7 @@ func TestRepeatedReservationStopsASettlement(t *testing.T) {
 	})
 }
 
-// The proposer dies after it has stored the write floor. Repair must collect the fragments before the claim can end.
+// The proposer dies after it has stored the write watermark. Repair must collect the fragments before the claim can end.
 func TestCompletionIsRetriedAfterAnInterruptedSettlement(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		base := s.leaveExpiredClaim()
@@ -178,7 +178,7 @@ func TestCompletionIsRetriedAfterAnInterruptedSettlement(t *testing.T) {
 		s.beginIf(1, requestPut, base)
 		s.crashProxy(1)
 		accepts.discard()
-		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return !state.Consensus.WriteFloor.IsZero() }))
+		require.Equal(s.t, allSlots, s.findSlots(func(_ *server, state *protocol.KeyState) bool { return !state.Consensus.WriteWatermark.IsZero() }))
 		s.enableRepair()
 		s.requireOutcome(s.sendRequest(0, u.newCompletion(true)), outcomeSuccess)
 		s.requireData(u.write)

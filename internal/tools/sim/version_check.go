@@ -10,7 +10,7 @@ func hasVersion4StateID(id *protocol.StateID) bool {
 }
 
 func hasVersion4Consensus(consensus *protocol.Consensus) bool {
-	return consensus != nil && (!consensus.WriteFloor.IsZero() || hasVersion4StateID(&consensus.Reserved.Write) ||
+	return consensus != nil && (!consensus.WriteWatermark.IsZero() || hasVersion4StateID(&consensus.Reserved.Write) ||
 		hasVersion4StateID(&consensus.Reserved.Update) || consensus.Proposal != nil && hasVersion4StateID(&consensus.Proposal.State.ID))
 }
 

@@ -24,7 +24,7 @@ import (
 	"ecstore/internal/object"
 )
 
-// Log holds the changes of the catalog, one object each, in series of consecutive numbers. A series begins with
+// Log holds the changes of the catalog, one object each, in log terms of consecutive numbers. A log term begins with
 // a checkpoint, and a new one only when an operator accepts the loss of entries. Trim replaces the old entries by a snapshot.
 type Log struct {
 	store object.Store
@@ -38,16 +38,16 @@ type Log struct {
 	lastBound atomic.Pointer[logEnd]
 }
 
-// seriesLength exceeds the number of changes in the life of a cluster.
-const seriesLength = 1 << 32
+// termLength exceeds the number of changes in the life of a cluster.
+const termLength = 1 << 32
 
-// GetNextSeriesStart returns the number at which a log starts again, beyond all entries that may follow sequence.
-func GetNextSeriesStart(sequence int64) int64 { return (sequence/seriesLength+1)*seriesLength + 1 }
+// GetNextTermStart returns the number at which a log starts again, beyond all entries that may follow sequence.
+func GetNextTermStart(sequence int64) int64 { return (sequence/termLength+1)*termLength + 1 }
 
-func getSeriesStart(sequence int64) int64 { return GetNextSeriesStart(sequence) - seriesLength }
+func getTermStart(sequence int64) int64 { return GetNextTermStart(sequence) - termLength }
 
-// IsLaterSeriesStart reports whether sequence is the first of a series other than the first.
-func IsLaterSeriesStart(sequence int64) bool { return sequence > 1 && sequence%seriesLength == 1 }
+// IsLaterTermStart reports whether sequence is the first of a log term other than the first.
+func IsLaterTermStart(sequence int64) bool { return sequence > 1 && sequence%termLength == 1 }
 
 // NewLog returns the log in store.
 func NewLog(store object.Store, credentials *security.Credentials) *Log {
@@ -60,9 +60,9 @@ func NewLog(store object.Store, credentials *security.Credentials) *Log {
 // GetClusterVersion returns the cluster version that the store of l knows.
 func (l *Log) GetClusterVersion() format.Version { return l.store.GetClusterVersion() }
 
-// mayHaveUnlinkedSeries reports whether the log may have a series that its snapshot does not lead to. Releases before
-// version 4 began a series with an entry alone, and the upgrade ends with a snapshot.
-func (l *Log) mayHaveUnlinkedSeries() bool { return l.GetClusterVersion() < format.Version4 }
+// mayHaveUnlinkedTerm reports whether the log may have a log term that its snapshot does not lead to. Releases before
+// version 4 began a log term with an entry alone, and the upgrade ends with a snapshot.
+func (l *Log) mayHaveUnlinkedTerm() bool { return l.GetClusterVersion() < format.Version4 }
 
 // ConflictError means that the log has another change with the same number.
 type ConflictError struct {
@@ -186,16 +186,16 @@ func (l *Log) UpdateContents(contents *catalog.Contents) error {
 func (l *Log) UpdateContentsUntil(contents *catalog.Contents, lastSequence int64) error {
 	for contents.LogSequence < lastSequence {
 		change, err := l.ReadChange(contents.LogSequence + 1)
-		var seriesError, snapshotError error
-		if change == nil && l.mayHaveUnlinkedSeries() {
-			change, seriesError = l.ReadChange(GetNextSeriesStart(contents.LogSequence))
+		var termError, snapshotError error
+		if change == nil && l.mayHaveUnlinkedTerm() {
+			change, termError = l.ReadChange(GetNextTermStart(contents.LogSequence))
 		}
 		// The snapshot is read last, because it is stored before the entries that it replaces are deleted.
 		if change == nil {
 			change, snapshotError = l.readSnapshotAfter(contents.LogSequence)
 		}
 		if change == nil {
-			return cmp.Or(err, seriesError, snapshotError)
+			return cmp.Or(err, termError, snapshotError)
 		}
 		l.decryptSecrets(change)
 		contents.ApplyChange(change)
@@ -215,10 +215,10 @@ func (l *Log) EndsAtOrBefore(sequence int64) bool {
 }
 
 func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd]) (int64, error) {
-	// The candidates are the next entry, the start of the next series, the snapshot, and an entry after a gap.
+	// The candidates are the next entry, the start of the next log term, the snapshot, and an entry after a gap.
 	candidates := []int64{sequence + 1, 0, 0, 0}
-	if l.mayHaveUnlinkedSeries() {
-		candidates[1] = GetNextSeriesStart(sequence)
+	if l.mayHaveUnlinkedTerm() {
+		candidates[1] = GetNextTermStart(sequence)
 	}
 	var reads errgroup.Group
 	for index := range candidates[:2] {
@@ -252,12 +252,12 @@ func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd])
 }
 
 // ExtendToContents stores checkpoints of contents until the log ends with contents.LogSequence. A backup can
-// hold changes that its control plane had not copied to the log yet. It returns ErrUnknownSeries instead of beginning
-// a later series, whose checkpoint would replace the changes of the current one.
+// hold changes that its control plane had not copied to the log yet. It returns ErrUnknownTerm instead of beginning
+// a later log term, whose checkpoint would replace the changes of the current one.
 func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) error {
 	lastSequence, err := l.findLastEntry(ctx, contents.LogSequence, true)
-	if err == nil && lastSequence%seriesLength == 0 {
-		err = l.CheckSeries(contents.LogSequence)
+	if err == nil && lastSequence%termLength == 0 {
+		err = l.CheckTerm(contents.LogSequence)
 	}
 	if err != nil {
 		return err
@@ -271,9 +271,9 @@ func (l *Log) ExtendToContents(ctx context.Context, contents catalog.Contents) e
 }
 
 // findLastEntry returns the highest number up to sequence whose entry exists or, without exists, does not. It stops
-// at the number before the series.
+// at the number before the log term.
 func (l *Log) findLastEntry(ctx context.Context, sequence int64, exists bool) (int64, error) {
-	for ; sequence%seriesLength > 0; sequence-- {
+	for ; sequence%termLength > 0; sequence-- {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		} else if isStored, err := l.hasEntry(sequence); err != nil {

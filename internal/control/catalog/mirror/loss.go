@@ -52,7 +52,7 @@ func (l *Log) FillGaps(ctx context.Context, current catalog.Contents) error {
 // hasAllEntries reports whether the entries are known to lead a reader from snapshotSequence to lastSequence.
 func (l *Log) hasAllEntries(ctx context.Context, snapshotSequence, lastSequence int64) bool {
 	missingSequence, err := l.findLastEntry(ctx, lastSequence, false)
-	return err == nil && (missingSequence <= snapshotSequence || l.mayHaveUnlinkedSeries() && missingSequence+1 == GetNextSeriesStart(snapshotSequence))
+	return err == nil && (missingSequence <= snapshotSequence || l.mayHaveUnlinkedTerm() && missingSequence+1 == GetNextTermStart(snapshotSequence))
 }
 
 // minLossDuration is a lower bound on the time from the write of an entry until it reads as missing, which takes the

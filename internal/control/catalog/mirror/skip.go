@@ -43,8 +43,8 @@ func (l *Log) ApplyRemainingEntries(contents *catalog.Contents, checkLoss LossCh
 		return nil, err
 	}
 	skipUntil := func(last int64) {
-		// The numbers between two series have never been in use.
-		first := max(contents.LogSequence+1, getSeriesStart(last))
+		// The numbers between two log terms have never been in use.
+		first := max(contents.LogSequence+1, getTermStart(last))
 		if last <= contents.LogSequence || last < first {
 			return
 		}
@@ -86,7 +86,7 @@ func (l *Log) ApplyRemainingEntries(contents *catalog.Contents, checkLoss LossCh
 	return skipped, nil
 }
 
-// listPageLength exceeds the number of entries in a trimmed series.
+// listPageLength exceeds the number of entries in a trimmed log term.
 const listPageLength = 1000
 
 // listEntries returns the numbers of the entries that exist, in ascending order.
@@ -112,11 +112,11 @@ func (l *Log) listEntries() (sequences []int64, _ error) {
 	return sequences, nil
 }
 
-// BeginNextSeries stores contents as the snapshot, with the first number of the next series. That number exceeds the number of
+// BeginNextTerm stores contents as the snapshot, with the first number of the next log term. That number exceeds the number of
 // every lost entry, so each copy of the catalog adopts the snapshot, also one that has read those entries.
-func (l *Log) BeginNextSeries(contents catalog.Contents, checkLoss LossCheck) error {
+func (l *Log) BeginNextTerm(contents catalog.Contents, checkLoss LossCheck) error {
 	checkpoint := contents.BuildCheckpoint().Contents
-	checkpoint.LogSequence = GetNextSeriesStart(contents.LogSequence)
+	checkpoint.LogSequence = GetNextTermStart(contents.LogSequence)
 	previousSequence, err := l.readSnapshotSequence()
 	switch {
 	case err != nil:

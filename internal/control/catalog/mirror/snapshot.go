@@ -14,14 +14,14 @@ import (
 // The snapshot is one record with a checkpoint that stands in for the trimmed entries of a Log. Its attributes are
 // its LogSequence in decimal, which never decreases.
 
-// RetainedEntryCount is the number of entries that Trim leaves in a series.
+// RetainedEntryCount is the number of entries that Trim leaves in a log term.
 const RetainedEntryCount = 256
 
 // Trim deletes the entries that precede the RetainedEntryCount up to lastSequence, which must be stored. It calls
 // readCatalog if the snapshot lacks one of them. It deletes the oldest first, so the next call continues a failed one.
 func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (catalog.Contents, error)) (err error) {
 	defer func() { l.lacksSnapshotSpace.Store(errors.Is(err, object.ErrNoSpace)) }()
-	if lastSequence%seriesLength <= RetainedEntryCount {
+	if lastSequence%termLength <= RetainedEntryCount {
 		return nil
 	}
 	lastExpired := lastSequence - RetainedEntryCount
@@ -107,16 +107,16 @@ func (l *Log) readSnapshotAfter(sequence int64) (*catalog.Change, error) {
 	return l.readChangeRecord(object.LogSnapshotKey, "the snapshot")
 }
 
-// ErrUnknownSeries means that a copy of the catalog is from a restore that the log has no trace of.
-var ErrUnknownSeries = errors.New("the catalog's log lacks the series of this copy, which is from a rehearsal with an older release: restore another file")
+// ErrUnknownTerm means that a copy of the catalog is from a restore that the log has no trace of.
+var ErrUnknownTerm = errors.New("the catalog's log lacks the log term of this copy, which is from a rehearsal with an older release: restore another file")
 
-// CheckSeries fails unless the log has begun the series of sequence. Before cluster version 4, a control plane that
-// never reached the storage servers may have begun it, and the previous series then continues. Later copies need no check.
-func (l *Log) CheckSeries(sequence int64) error {
-	if sequence < seriesLength || !l.mayHaveUnlinkedSeries() {
+// CheckTerm fails unless the log has begun the log term of sequence. Before cluster version 4, a control plane that
+// never reached the storage servers may have begun it, and the previous log term then continues. Later copies need no check.
+func (l *Log) CheckTerm(sequence int64) error {
+	if sequence < termLength || !l.mayHaveUnlinkedTerm() {
 		return nil
 	}
-	start := getSeriesStart(sequence)
+	start := getTermStart(sequence)
 	exists, entryError := l.hasEntry(start)
 	if exists {
 		return nil
@@ -125,5 +125,5 @@ func (l *Log) CheckSeries(sequence int64) error {
 	if snapshotSequence >= start {
 		return nil
 	}
-	return cmp.Or(entryError, snapshotError, ErrUnknownSeries)
+	return cmp.Or(entryError, snapshotError, ErrUnknownTerm)
 }

@@ -49,9 +49,9 @@ type Exchange struct {
 	isStatusPromised bool
 }
 
-// IsDisconnected reports whether the client has closed or reset the connection. TCP does not tell that
+// IsCanceled reports whether the client has closed or reset the connection. TCP does not tell that
 // from a shutdown of the sending side alone. It does not block, and any goroutine may call it.
-func (e *Exchange) IsDisconnected() bool { return e.worker.socket.transport.IsClosedByPeer() }
+func (e *Exchange) IsCanceled() bool { return e.worker.socket.transport.IsClosedByPeer() }
 
 // ReleaseStrings lets another request reuse the memory of the method, the target and the headers. No part of them may be used afterwards.
 func (e *Exchange) ReleaseStrings() {

@@ -27,9 +27,9 @@ const (
 
 var errStatusPromised = errors.New("the probes of the client have already sent the status 200")
 
-// HasProof reports whether the client has answered a probe that was sent at the uptime *startTime or later.
+// WasConnectedWithin reports whether the client has answered a probe that was sent at the uptime *startTime or later.
 // It first replaces a *startTime of 0 by the present uptime.
-func (e *Exchange) HasProof(startTime *time.Duration) bool {
+func (e *Exchange) WasConnectedWithin(startTime *time.Duration) bool {
 	if *startTime == 0 {
 		*startTime = getUptime()
 	}
@@ -60,7 +60,7 @@ func (e *Exchange) CanProbe() bool {
 // writes only to a nearly empty send buffer. It requires CanProbe, and the handler must not read the request body afterwards.
 func (e *Exchange) PollProbe() {
 	w := e.worker
-	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsDisconnected() {
+	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsCanceled() {
 		return
 	} else if w.probeTime == 0 {
 		e.sendProbe()

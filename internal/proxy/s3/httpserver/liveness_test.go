@@ -27,15 +27,15 @@ func TestProbeAfterAnInterimResponseNeedsNoDelayedAcknowledgement(t *testing.T) 
 	w.socket.transport = transport
 	e, startTime := &Exchange{worker: w}, new(time.Duration)
 	require.True(t, e.SendInterim())
-	require.False(t, e.HasProof(startTime))
+	require.False(t, e.WasConnectedWithin(startTime))
 	e.PollProbe()
 	require.Equal(t, len(interimResponse)+probeSegmentCount, transport.byteCount)
 
 	transport.byteCount = probeSegmentCount
 	e.PollProbe()
-	require.False(t, e.HasProof(startTime), "the acknowledged bytes precede the probe")
+	require.False(t, e.WasConnectedWithin(startTime), "the acknowledged bytes precede the probe")
 
 	transport.byteCount--
 	e.PollProbe()
-	require.True(t, e.HasProof(startTime))
+	require.True(t, e.WasConnectedWithin(startTime))
 }

@@ -13,12 +13,12 @@ const (
 	consensusHasGuarded
 	consensusHasReserved
 	consensusHasDecisions
-	consensusHasWriteFloor
+	consensusHasWriteWatermark
 )
 
 // AppendConsensus appends c, in 17 bytes if it is finished, and has neither a guard nor decisions.
 func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
-	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteFloor.IsZero()))
+	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteWatermark.IsZero()))
 	if buffer = appendPair(buffer, c.Promise.Round.Nanos(), c.Promise.Nonce); c.Accepted != c.Promise {
 		buffer = appendPair(buffer, c.Accepted.Round.Nanos(), c.Accepted.Nonce)
 	}
@@ -34,15 +34,15 @@ func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	if c.Decisions != "" {
 		buffer = codec.AppendString(buffer, c.Decisions)
 	}
-	if !c.WriteFloor.IsZero() {
-		buffer = AppendDataTimestamp(buffer, c.WriteFloor)
+	if !c.WriteWatermark.IsZero() {
+		buffer = AppendDataTimestamp(buffer, c.WriteWatermark)
 	}
 	return buffer
 }
 
 // ReadConsensus reverses AppendConsensus. The result shares no memory with the buffer.
 func (r *Reader) ReadConsensus() *protocol.Consensus {
-	flags := r.ReadEnum("consensus_flags", consensusHasWriteFloor<<1-1)
+	flags := r.ReadEnum("consensus_flags", consensusHasWriteWatermark<<1-1)
 	c := &protocol.Consensus{Promise: r.readBallot()}
 	if c.Accepted = c.Promise; flags&consensusHasOtherAccepted != 0 {
 		c.Accepted = r.readBallot()
@@ -61,10 +61,10 @@ func (r *Reader) ReadConsensus() *protocol.Consensus {
 			r.Fail("consensus has an empty list of decisions")
 		}
 	}
-	if flags&consensusHasWriteFloor != 0 {
-		c.WriteFloor = r.ReadDataTimestamp()
-		if c.WriteFloor.IsZero() {
-			r.Fail("consensus has write_floor=0")
+	if flags&consensusHasWriteWatermark != 0 {
+		c.WriteWatermark = r.ReadDataTimestamp()
+		if c.WriteWatermark.IsZero() {
+			r.Fail("consensus has write_watermark=0")
 		}
 	}
 	return c

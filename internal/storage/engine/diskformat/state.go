@@ -11,7 +11,7 @@ const (
 	idHasHeaders
 	idHasTags
 	idHasRank
-	idHasAnnex
+	idHasChecksumRegister
 	idHasDate
 	idHasStoredTime
 )
@@ -29,8 +29,8 @@ const (
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 	var zero protocol.MetadataTimestamp
 	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	annex, date, storedTime := id.Metadata[protocol.RegisterAnnex], id.Metadata[protocol.RegisterDate], id.Metadata[protocol.RegisterStoredTime]
-	buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, annex != zero, date != zero, storedTime != zero))
+	checksumRegister, date, storedTime := id.Metadata[protocol.RegisterChecksum], id.Metadata[protocol.RegisterDate], id.Metadata[protocol.RegisterStoredTime]
+	buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, checksumRegister != zero, date != zero, storedTime != zero))
 	if hasVersion {
 		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
 	}
@@ -47,14 +47,14 @@ func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
-	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasAnnex|idHasDate|idHasStoredTime)
+	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasChecksumRegister|idHasDate|idHasStoredTime)
 	if flags&idHasVersion != 0 {
 		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
 	}
 	if flags&idHasRank != 0 {
 		id.Version.Rank = r.ReadUint64()
 	}
-	for register, flag := range [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasAnnex, idHasDate, idHasStoredTime} {
+	for register, flag := range [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasChecksumRegister, idHasDate, idHasStoredTime} {
 		if flags&flag != 0 {
 			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 		}

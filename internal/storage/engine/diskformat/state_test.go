@@ -34,7 +34,7 @@ func TestStateKeepsTheBytesOfFormat1(t *testing.T) {
 }
 
 func TestStateIDKeepsTheRegistersOfFormat3(t *testing.T) {
-	for register, expectedFlags := range map[protocol.Register]byte{protocol.RegisterAnnex: 0b010111, protocol.RegisterDate: 0b100111, protocol.RegisterStoredTime: 0b1000111} {
+	for register, expectedFlags := range map[protocol.Register]byte{protocol.RegisterChecksum: 0b010111, protocol.RegisterDate: 0b100111, protocol.RegisterStoredTime: 0b1000111} {
 		id := sampleState.ID
 		id.Metadata[register] = protocol.NewMetadataTimestamp(7, 8)
 		encoded := AppendStateID(nil, &id)

@@ -1,8 +1,8 @@
 package protocol
 
-// Floors keep the position of a create above every reclaimed tombstone of its partition, and below every
+// Watermarks keep the position of a create above every reclaimed tombstone of its partition, and below every
 // unconditional write that can still take effect. Reclaim <= Create <= Write, and each only rises.
-type Floors struct {
+type Watermarks struct {
 	// Reclaim bounds the tombstones that may be reclaimed. No create at or below it is undecided.
 	Reclaim DataTimestamp
 	// Create is below the position of every new create. No unconditional write at or below it is undecided.
@@ -11,7 +11,7 @@ type Floors struct {
 	Write DataTimestamp
 }
 
-// Merge returns the higher value of each floor.
-func (f Floors) Merge(other Floors) Floors {
-	return Floors{f.Reclaim.Max(other.Reclaim), f.Create.Max(other.Create), f.Write.Max(other.Write)}
+// Merge returns the higher value of each watermark.
+func (f Watermarks) Merge(other Watermarks) Watermarks {
+	return Watermarks{f.Reclaim.Max(other.Reclaim), f.Create.Max(other.Create), f.Write.Max(other.Write)}
 }

@@ -2,14 +2,14 @@ package protocol
 
 import "time"
 
-// versionSurvey lists what the slots store of one version. It has no failure of its own.
-type versionSurvey struct {
+// versionQuery lists what the slots store of one version. It has no failure of its own.
+type versionQuery struct {
 	broadcast
 	version Version
-	// stopsWhenSafe ends the survey once isSafe is true.
+	// stopsWhenSafe ends the query once isSafe is true.
 	stopsWhenSafe bool
-	// readsWriteFloor makes isAboveWriteFloor the only result. That says that the write floor of a voter is below the version.
-	readsWriteFloor, isAboveWriteFloor bool
+	// readsWriteWatermark makes isAboveWriteWatermark the only result. That says that the write watermark of a voter is below the version.
+	readsWriteWatermark, isAboveWriteWatermark bool
 
 	stored Placements
 	// isSuperseded says that a newer version is confirmed.
@@ -19,28 +19,28 @@ type versionSurvey struct {
 	minUptime time.Duration
 }
 
-// surveyVersion runs a copy of template.
-func surveyVersion(executor Executor, key string, template versionSurvey) (survey *versionSurvey, _ error) {
+// queryVersion runs a copy of template.
+func queryVersion(executor Executor, key string, template versionQuery) (query *versionQuery, _ error) {
 	err := executor.Execute(key, func(route Route) Operation {
-		survey = new(template)
-		survey.Route = route
-		return survey
+		query = new(template)
+		query.Route = route
+		return query
 	})
-	return survey, err
+	return query, err
 }
 
-func (s *versionSurvey) Start() {
-	s.prepareRequest(RequestRead).Describe = !s.readsWriteFloor
+func (s *versionQuery) Start() {
+	s.prepareRequest(RequestRead).Describe = !s.readsWriteWatermark
 	s.sendTo(AllSlots)
 	s.advance()
 }
 
-func (s *versionSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
+func (s *versionQuery) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := s.receiveReply(slot, reply); usable {
 		entry := ScanEntry{State: reply.State, Held: reply.Held, Inventory: reply.Inventory}
 		s.stored[slot] = entry.findStored(s.version.ID)
 		s.isSuperseded = s.isSuperseded || reply.Confirmed.Version.Compare(s.version) > 0
-		s.isAboveWriteFloor = s.isAboveWriteFloor || replicaState == ReplicaVoter && reply.Reclaimed.Compare(s.version.Timestamp) < 0
+		s.isAboveWriteWatermark = s.isAboveWriteWatermark || replicaState == ReplicaVoter && reply.Reclaimed.Compare(s.version.Timestamp) < 0
 		if replicaState == ReplicaVoter && reply.State.ID.Version.Compare(s.version) < 0 {
 			if s.unaware == 0 || reply.Clock.Uptime < s.minUptime {
 				s.minUptime = reply.Clock.Uptime
@@ -58,28 +58,28 @@ func (s *versionSurvey) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	s.advance()
 }
 
-func (s *versionSurvey) HandleError(slot Slot, _ Tag) {
+func (s *versionQuery) HandleError(slot Slot, _ Tag) {
 	s.receiveError(slot)
 	s.advance()
 }
 
-func (s *versionSurvey) HandleTimer(timer Timer) {
+func (s *versionQuery) HandleTimer(timer Timer) {
 	s.receiveTimer(timer)
 	s.isTimedOut = s.isTimedOut || timer == TimerDeadline
 	s.advance()
 }
 
-func (s *versionSurvey) advance() {
+func (s *versionQuery) advance() {
 	if s.pending == 0 || s.isTimedOut || s.stopsWhenSafe && s.isSafe() {
 		s.finish(nil)
 	}
 }
 
 // isSafe reports whether the version is superseded, or has the fragments that a successful Write has.
-func (s *versionSurvey) isSafe() bool { return s.isSuperseded || s.stored.SurvivesFourLosses() }
+func (s *versionQuery) isSafe() bool { return s.isSuperseded || s.stored.SurvivesFourLosses() }
 
 // provesAbandoned reports whether no slot has, or has lately lost, a marker or a fragment of the version.
-func (s *versionSurvey) provesAbandoned(minUptime time.Duration) bool {
+func (s *versionQuery) provesAbandoned(minUptime time.Duration) bool {
 	return s.unaware == AllSlots && s.minUptime >= minUptime && s.Assignment.Joining == 0 && s.stored == Placements{}
 }
 

@@ -7,11 +7,11 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// checkOvertakenVersion requires that sender, which began its work at started, does not write back a failed change over
+// checkInvalidatedVersion requires that sender, which began its work at started, does not write back a failed change over
 // a later conditional one that was acknowledged by then. It may only if it can have lacked voteQuorum votes for
 // the conditional one, although a write-back needs the replies of commitQuorum slots.
-func (c *cluster) checkOvertakenVersion(sender string, k *key, version protocol.Version, started time.Duration) {
-	later := c.findOvertaker(k, version, started)
+func (c *cluster) checkInvalidatedVersion(sender string, k *key, version protocol.Version, started time.Duration) {
+	later := c.findInvalidator(k, version, started)
 	if later == nil {
 		return
 	}
@@ -21,9 +21,9 @@ func (c *cluster) checkOvertakenVersion(sender string, k *key, version protocol.
 	}
 }
 
-// findOvertaker returns the last conditional change that was acknowledged by the time at, and sorts below the uncommitted
+// findInvalidator returns the last conditional change that was acknowledged by the time at, and sorts below the uncommitted
 // version although it began after that had failed. It returns nil if there is none.
-func (c *cluster) findOvertaker(k *key, version protocol.Version, at time.Duration) *clientRequest {
+func (c *cluster) findInvalidator(k *key, version protocol.Version, at time.Duration) *clientRequest {
 	if version.Compare(k.committed) <= 0 {
 		return nil
 	}
@@ -54,9 +54,9 @@ func (c *cluster) findSteadyVoters(k *key, version protocol.Version, started tim
 	return voters
 }
 
-// isOvertaken reports whether views prove the unconditional version uncommitted, and show an older, conditional one that
+// isInvalidated reports whether views prove the unconditional version uncommitted, and show an older, conditional one that
 // was written later and may be acknowledged. A read must then not return version.
-func isOvertaken(views []slotView, version protocol.Version) bool {
+func isInvalidated(views []slotView, version protocol.Version) bool {
 	isUncommitted := func(version protocol.Version) bool {
 		return hasVotes(views, func(v *slotView) bool { return v.State.ID.Version.Compare(version) < 0 })
 	}
@@ -68,9 +68,9 @@ func isOvertaken(views []slotView, version protocol.Version) bool {
 	})
 }
 
-// hasSeenOvertaken is isOvertaken or isFenced for the slots that have answered r, including those that were late or have failed since.
+// hasSeenInvalidated is isInvalidated or isFenced for the slots that have answered r, including those that were late or have failed since.
 // The reachable slots that have not answered still count against a fence, because r could have waited for them.
-func (r *clientRequest) hasSeenOvertaken(reachable []slotView, version protocol.Version) bool {
+func (r *clientRequest) hasSeenInvalidated(reachable []slotView, version protocol.Version) bool {
 	var answered protocol.SlotSet
 	for _, call := range r.driver.calls {
 		if call.isResolved && !call.isRerouted && call.status == protocol.StatusOK {
@@ -80,6 +80,6 @@ func (r *clientRequest) hasSeenOvertaken(reachable []slotView, version protocol.
 	unanswered := slices.DeleteFunc(slices.Clone(reachable), func(v slotView) bool { return answered.Contains(v.slot) })
 	return slices.ContainsFunc(r.cluster.findChangeTimes(r), func(at time.Duration) bool {
 		views := r.cluster.buildViews(r, answered, at)
-		return isSettled(views, version) || isOvertaken(views, version) || isFenced(append(views, unanswered...), version)
+		return isSettled(views, version) || isInvalidated(views, version) || isFenced(append(views, unanswered...), version)
 	})
 }

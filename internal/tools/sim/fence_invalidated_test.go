@@ -27,7 +27,7 @@ func runAfterFailedChange(t *testing.T, slots protocol.SlotSet, body func(s *scr
 	}
 }
 
-//mutation:requires an overtaken version is not written back
+//mutation:requires an invalidated version is not written back
 func TestRepairRemovesFailedChangeAboveLaterConditionalPut(t *testing.T) {
 	runAfterFailedChange(t, span(0, 3), func(s *script, _ *clientRequest) {
 		s.stop(span(0, 3))
@@ -62,7 +62,7 @@ func TestRepairRemovesFailedPutAboveLaterCreate(t *testing.T) {
 }
 
 // The holders of the failed marker return, and four other servers stop. Only a whole copy can then serve a GET.
-func TestRequestsDoNotSpreadOvertakenVersionDuringSecondOutage(t *testing.T) {
+func TestRequestsDoNotSpreadInvalidatedVersionDuringSecondOutage(t *testing.T) {
 	runAfterFailedChange(t, span(0, 3), func(s *script, failed *clientRequest) {
 		s.stop(span(0, 3))
 		first := s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
@@ -104,7 +104,7 @@ func TestConditionalPutCommitsReachableFailedChangeFirst(t *testing.T) {
 }
 
 // Four servers do not reply, and only 8 fragments of the failed PUT are reachable.
-func TestConditionalPutOvertakesFailedPutWithoutEnoughFragments(t *testing.T) {
+func TestConditionalPutInvalidatesFailedPutWithoutEnoughFragments(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.upgrade = noUpgrade
 		s.interrupt(requestPut, span(0, 11), span(4, 5))

@@ -8,11 +8,11 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// A tombstone is reclaimed only below Floors.Reclaim. A timestamp gets there in two rounds: each stores the floors
-// on all slots, outlasts the operations that knew lower ones, and surveys the backlogs for what those have left.
+// A tombstone is reclaimed only below Watermarks.Reclaim. A timestamp gets there in two rounds: each stores the watermarks
+// on all slots, outlasts the operations that knew lower ones, and queries the backlogs for what those have left.
 
-// floorRound is a server's progress in raising the floors.
-type floorRound struct {
+// watermarkRound is a server's progress in raising the watermarks.
+type watermarkRound struct {
 	// highest is the latest timestamp among the reclaimable records up to listedSequence.
 	highest        protocol.DataTimestamp
 	listedSequence uint64
@@ -20,16 +20,16 @@ type floorRound struct {
 	nextWrite protocol.DataTimestamp
 
 	// stored is on all holders of epoch, unless that is 0.
-	stored   protocol.Floors
+	stored   protocol.Watermarks
 	epoch    protocol.Epoch
 	nextStep time.Duration
-	// undecided holds the versions that the survey has found in progress.
+	// undecided holds the versions that the query has found in progress.
 	undecided []undecidedKey
-	// listing is the progress of a survey whose backlogs take several pages, or nil.
+	// listing is the progress of a query whose backlogs take several pages, or nil.
 	listing *backlogListing
 }
 
-// maxUndecidedKeys bounds the memory of a survey. One that finds more fails, and repair decides them meanwhile.
+// maxUndecidedKeys bounds the memory of a query. One that finds more fails, and repair decides them meanwhile.
 const maxUndecidedKeys = protocol.SlotCount * protocol.MaxScanEntries
 
 // backlogListing is a walk over the backlogs of all slots.
@@ -45,22 +45,22 @@ type undecidedKey struct {
 	version protocol.Version
 }
 
-// mergeFloors durably raises the server's floors, if floors is news.
-func mergeFloors(host LocalHost, floors protocol.Floors) error {
-	if p := host.GetPartition(); p == nil || p.Floors.Merge(floors) == p.Floors {
+// mergeWatermarks durably raises the server's watermarks, if watermarks is news.
+func mergeWatermarks(host LocalHost, watermarks protocol.Watermarks) error {
+	if p := host.GetPartition(); p == nil || p.Watermarks.Merge(watermarks) == p.Watermarks {
 		return nil
 	}
 	return host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition {
 		raised := *p
-		raised.Floors = p.Floors.Merge(floors)
+		raised.Watermarks = p.Watermarks.Merge(watermarks)
 		return &raised
 	})
 }
 
-// advanceFloors takes the next step of a round. The first slot begins early enough for tombstones to be reclaimed on
+// advanceWatermarks takes the next step of a round. The first slot begins early enough for tombstones to be reclaimed on
 // time, and the others only for records that it lacks.
-func (r *Recovery) advanceFloors(p *protocol.Partition) error {
-	s, age := &r.floors, r.timing.ReclaimAge*3/2
+func (r *Recovery) advanceWatermarks(p *protocol.Partition) error {
+	s, age := &r.watermarks, r.timing.ReclaimAge*3/2
 	if p.Slot == r.getFirstSlot() {
 		age = r.timing.ReclaimAge * 2 / 3
 	}
@@ -70,47 +70,47 @@ func (r *Recovery) advanceFloors(p *protocol.Partition) error {
 	if more, err := r.listReclaimTimestamps(age); more || err != nil {
 		return err
 	}
-	if s.highest.Compare(p.Floors.Reclaim) <= 0 {
+	if s.highest.Compare(p.Watermarks.Reclaim) <= 0 {
 		return nil
 	}
 	if s.listing == nil && len(s.undecided) == 0 {
 		s.nextWrite = s.highest
-		if err := r.host.VisitUploadRecords(s.limitWriteFloor); err != nil || s.nextWrite.Compare(p.Floors.Reclaim) <= 0 {
-			r.scheduleFloorStep()
+		if err := r.host.VisitUploadRecords(s.limitWriteWatermark); err != nil || s.nextWrite.Compare(p.Watermarks.Reclaim) <= 0 {
+			r.scheduleWatermarkStep()
 			return err
 		}
 	}
-	isDecided, err := r.surveyBacklogs(p)
+	isDecided, err := r.queryBacklogs(p)
 	if s.listing != nil {
 		r.progress.Wait, r.progress.Idle = 0, false
 		return err
 	} else if err == nil && isDecided {
-		// A claim that has left the backlogs during the survey is on this server now.
-		err = r.host.VisitUploadRecords(s.limitWriteFloor)
+		// A claim that has left the backlogs during the query is on this server now.
+		err = r.host.VisitUploadRecords(s.limitWriteWatermark)
 	}
-	if err != nil || !isDecided && !mutation.IsDisabled("floors rise only after a survey") {
-		r.scheduleFloorStep()
+	if err != nil || !isDecided && !mutation.IsDisabled("watermarks rise only after a query") {
+		r.scheduleWatermarkStep()
 		return err
 	}
-	next := protocol.Floors{Write: s.nextWrite}
+	next := protocol.Watermarks{Write: s.nextWrite}
 	if s.epoch == p.Assignment.Epoch {
 		next.Reclaim, next.Create = s.stored.Create, s.stored.Write
 	}
-	return r.storeFloors(next)
+	return r.storeWatermarks(next)
 }
 
-// limitWriteFloor lowers nextWrite below the claim in record, if that has one. The retry of a completion can then still use the
+// limitWriteWatermark lowers nextWrite below the claim in record, if that has one. The retry of a completion can then still use the
 // claimed position, and finds every tombstone above it. A claim that a voter lacks is in the backlogs of its holders.
-func (s *floorRound) limitWriteFloor(record *protocol.State) {
+func (s *watermarkRound) limitWriteWatermark(record *protocol.State) {
 	claimed := protocol.FindClaimedTimestamp(record)
-	if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the floors stay below the claim of an upload") {
+	if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the watermarks stay below the claim of an upload") {
 		s.nextWrite = protocol.NewDataTimestamp(claimed.Nanos() - 1)
 	}
 }
 
-// listReclaimTimestamps raises floorRound.highest by one page of records.
+// listReclaimTimestamps raises watermarkRound.highest by one page of records.
 func (r *Recovery) listReclaimTimestamps(age time.Duration) (more bool, _ error) {
-	s, agedSequence := &r.floors, r.host.FindSequence(age)
+	s, agedSequence := &r.watermarks, r.host.FindSequence(age)
 	if agedSequence <= s.listedSequence {
 		return false, nil
 	}
@@ -124,38 +124,38 @@ func (r *Recovery) listReclaimTimestamps(age time.Duration) (more bool, _ error)
 	return more, err
 }
 
-func getFloorInterval(timing protocol.Timing) time.Duration {
+func getWatermarkInterval(timing protocol.Timing) time.Duration {
 	return max(timing.GetDeadlineWait(), timing.ReclaimAge/20)
 }
 
-func (r *Recovery) scheduleFloorStep() {
-	delay := getFloorInterval(r.timing)
-	if len(r.floors.undecided) > 0 {
+func (r *Recovery) scheduleWatermarkStep() {
+	delay := getWatermarkInterval(r.timing)
+	if len(r.watermarks.undecided) > 0 {
 		delay = r.timing.GetRecoveryInterval()
 	}
-	r.floors.nextStep = r.host.Now().Uptime + delay
+	r.watermarks.nextStep = r.host.Now().Uptime + delay
 }
 
-// storeFloors raises the floors of all slots, which every scan carries.
-func (r *Recovery) storeFloors(floors protocol.Floors) error {
-	s := &r.floors
+// storeWatermarks raises the watermarks of all slots, which every scan carries.
+func (r *Recovery) storeWatermarks(watermarks protocol.Watermarks) error {
+	s := &r.watermarks
 	s.epoch, s.undecided, s.listing = 0, nil, nil
-	defer r.scheduleFloorStep()
-	if err := mergeFloors(r.host, floors); err != nil {
+	defer r.scheduleWatermarkStep()
+	if err := mergeWatermarks(r.host, watermarks); err != nil {
 		return err
 	}
 	p := r.host.GetPartition()
 	replies, err := r.probeSlots(p, protocol.AllSlots)
 	if replies.getReplied() == protocol.AllSlots {
-		s.stored, s.epoch = p.Floors, p.Assignment.Epoch
+		s.stored, s.epoch = p.Watermarks, p.Assignment.Epoch
 	}
 	return err
 }
 
-// surveyBacklogs reports whether no change that began before the floors were stored can still take effect on an absent
+// queryBacklogs reports whether no change that began before the watermarks were stored can still take effect on an absent
 // key. The keys that are in progress get a second query, so that a busy partition passes.
-func (r *Recovery) surveyBacklogs(p *protocol.Partition) (isDecided bool, _ error) {
-	s := &r.floors
+func (r *Recovery) queryBacklogs(p *protocol.Partition) (isDecided bool, _ error) {
+	s := &r.watermarks
 	undecided := s.undecided
 	if s.undecided = nil; len(undecided) == 0 {
 		var isComplete bool
@@ -179,11 +179,11 @@ func (r *Recovery) surveyBacklogs(p *protocol.Partition) (isDecided bool, _ erro
 	return true, nil
 }
 
-// listUndecidedKeys lists the next page of each backlog, and leaves floorRound.listing set if there are more. It needs 14
+// listUndecidedKeys lists the next page of each backlog, and leaves watermarkRound.listing set if there are more. It needs 14
 // voters that have run for the settle time. A key that changes meanwhile moves to a later page.
 func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecidedKey, isComplete bool, _ error) {
-	listing := r.floors.listing
-	if r.floors.listing = nil; listing == nil {
+	listing := r.watermarks.listing
+	if r.watermarks.listing = nil; listing == nil {
 		probes, err := r.probeSlots(p, protocol.AllSlots)
 		if err != nil || probes.getReplied() != protocol.AllSlots {
 			return nil, false, err
@@ -210,8 +210,8 @@ func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecid
 		}
 		for i := range reply.Entries {
 			entry := &reply.Entries[i]
-			if !mutation.IsDisabled("the floors stay below the claims in all backlogs") {
-				r.floors.limitWriteFloor(&entry.State)
+			if !mutation.IsDisabled("the watermarks stay below the claims in all backlogs") {
+				r.watermarks.limitWriteWatermark(&entry.State)
 			}
 			version, isConfirmed := entry.State.ID.Version, entry.Confirmed.Version.Compare(entry.State.ID.Version) >= 0
 			if c := entry.Consensus; c != nil && c.Proposal != nil && c.Proposal.IsCreate && c.Proposal.State.ID.Version.Compare(version) > 0 {
@@ -224,7 +224,7 @@ func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecid
 		}
 	}
 	if listing.pending != 0 {
-		listing.undecided, r.floors.listing = undecided, listing
+		listing.undecided, r.watermarks.listing = undecided, listing
 		return nil, false, nil
 	}
 	return undecided, true, nil
