@@ -30,7 +30,8 @@ func readArrayFile[T any](path, noun string, defaults T, validate func(*T) error
 		decoder := json.NewDecoder(bytes.NewReader(element))
 		decoder.DisallowUnknownFields()
 		values[index] = defaults
-		if err = decoder.Decode(&values[index]); err == nil {
+		err = decoder.Decode(&values[index])
+		if err == nil {
 			err = cmp.Or(validateFields(element), validate(&values[index]))
 		}
 		if err != nil {

@@ -159,7 +159,8 @@ func printUnreadable(s *operatorSession, keys iter.Seq2[control.UnreadableKey, e
 		if bucket, objectKey, isObject := catalog.ParseKey(key.Key); isObject {
 			line.Bucket, line.Key = bucket, objectKey
 		}
-		if count++; s.useJSON {
+		count++
+		if s.useJSON {
 			err = json.NewEncoder(s.output).Encode(line)
 		} else {
 			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t may_recover=%t\n", line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover)

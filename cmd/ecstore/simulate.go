@@ -73,7 +73,8 @@ func simulateBatch(ctx context.Context, output, progressOutput io.Writer, batch 
 	bar := progress.AddBar(int64(batch.SeedCount), mpb.PrependDecorators(decor.CountersNoUnit("%d / %d seeds")),
 		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
 	batch.OnSeed = func(failure *sim.Failure) {
-		if bar.Increment(); failure != nil {
+		bar.Increment()
+		if failure != nil {
 			fmt.Fprintf(output, "\nseed %d: %v\n  replay: %s\n\n", failure.Seed, failure.Violation, failure.FormatReplayCommand())
 		}
 	}

@@ -22,14 +22,16 @@ type startBarrier struct {
 func (b *startBarrier) addDisk() (waitForOthers, withdraw func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.startingCount++; b.startingCount == 1 {
+	b.startingCount++
+	if b.startingCount == 1 {
 		b.allStarted = make(chan struct{})
 	}
 	startTime, allStarted := time.Now(), b.allStarted
 	withdraw = sync.OnceFunc(func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if b.startingCount--; b.startingCount == 0 {
+		b.startingCount--
+		if b.startingCount == 0 {
 			close(allStarted)
 		}
 	})

@@ -71,7 +71,8 @@ func (f *storageFlags) getHeapLimit(diskCount int) int64 {
 }
 
 func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
-	if isLimited = f.cacheSize >= minTunedCache; isLimited {
+	isLimited = f.cacheSize >= minTunedCache
+	if isLimited {
 		heap.Configure(f.getHeapLimit(diskCount))
 	}
 	return isLimited

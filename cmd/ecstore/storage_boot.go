@@ -66,7 +66,8 @@ func (s *storageServer) waitForIdentity(ctx context.Context) error {
 	}
 	for range s.watchControl(ctx) {
 		identity := cmp.Or(stored, storage.GuessIdentity(s.options.Directory, s.control.GetMap(), s.name))
-		if s.identity, err = identity.Resolve(s.control.GetMap(), s.name); !errors.Is(err, storage.ErrNotAdded) {
+		s.identity, err = identity.Resolve(s.control.GetMap(), s.name)
+		if !errors.Is(err, storage.ErrNotAdded) {
 			return err
 		}
 		s.logger.Warn("waiting for `ecstore node add`", "error", err)

@@ -81,8 +81,11 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 		}
 		if reloaded, err := readDisksFile(h.disksFile); err != nil {
 			slog.Error("keeping the previous disks", "error", err)
-		} else if disks = reloaded; isHeapLimited {
-			heap.SetLimit(h.flags.getHeapLimit(len(disks)))
+		} else {
+			disks = reloaded
+			if isHeapLimited {
+				heap.SetLimit(h.flags.getHeapLimit(len(disks)))
+			}
 		}
 	}
 }

@@ -70,7 +70,8 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 	default:
 		return handle(ctx, request)
 	}
-	if <-f.started; f.startError != nil {
+	<-f.started
+	if f.startError != nil {
 		return nil, rpctypes.ErrGRPCNoLeader // The client asks the next member.
 	}
 	err := f.checkVersion(ctx, isWrite)
@@ -113,7 +114,8 @@ func (f *clientFilter) checkVersion(ctx context.Context, isWrite bool) error {
 	}
 	// An empty control plane has no required version, and an old `control restore` would lose later changes.
 	if err == nil && isWrite {
-		if _, err = f.local.readIdentity(ctx); err == ErrNotInitialized {
+		_, err = f.local.readIdentity(ctx)
+		if err == ErrNotInitialized {
 			return status.Errorf(codes.FailedPrecondition, "the control plane is empty and has version %d, and this ecstore supports only version %d: install the current release", format.Latest, supported)
 		}
 	}

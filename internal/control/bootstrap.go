@@ -190,7 +190,8 @@ func advanceBallot(own ballot, ballots []ballot, memberCount int) (_ ballot, tok
 	stepCount := len(own.Steps)
 	var proposals, lastSteps []string
 	for _, peer := range ballots {
-		if proposals = append(proposals, peer.Proposal); stepCount == 0 {
+		proposals = append(proposals, peer.Proposal)
+		if stepCount == 0 {
 			lastSteps = append(lastSteps, "")
 		} else if len(peer.Steps) >= stepCount {
 			lastSteps = append(lastSteps, peer.Steps[stepCount-1])

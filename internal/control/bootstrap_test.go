@@ -69,7 +69,8 @@ func TestSplitVoteElectsAToken(t *testing.T) {
 			for range 1000 {
 				visible := slices.DeleteFunc(slices.Clone(ballots), func(ballot) bool { return random.IntN(4) == 0 })
 				index, token := random.IntN(len(ballots)), ""
-				if ballots[index], token = advanceBallot(ballots[index], visible, 5); token != "" {
+				ballots[index], token = advanceBallot(ballots[index], visible, 5)
+				if token != "" {
 					elected[token] = true
 				}
 			}

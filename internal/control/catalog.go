@@ -80,7 +80,8 @@ func lookUpEntry[T any](ctx context.Context, c *Client, find func(*state) *T, er
 func (c *Client) ListBuckets(ctx context.Context) ([]*catalog.Bucket, error) {
 	controlPlaneError := errNoLease
 	if c.HasLease() {
-		if controlPlaneError = c.waitForCurrentCatalog(ctx); controlPlaneError != nil && ctx.Err() != nil {
+		controlPlaneError = c.waitForCurrentCatalog(ctx)
+		if controlPlaneError != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -125,7 +126,8 @@ var errNameReused = errors.New("another bucket with this name was deleted during
 func (c *Client) insertAfterDeletions(ctx context.Context, bucket catalog.Bucket) error {
 	awaitedCount, err := c.countDeletions(ctx, bucket.Name)
 	if err == nil && awaitedCount > 0 {
-		if err = c.flushLog(ctx); err == nil {
+		err = c.flushLog(ctx)
+		if err == nil {
 			err = c.storeEmptyEntry()
 		}
 		if err == nil {
@@ -282,8 +284,11 @@ func (c *Client) editCatalog(ctx context.Context, edit catalogEdit) (err error) 
 func (c *Client) checkLogSpace(ctx context.Context) error {
 	if !c.log.LacksSnapshotSpace() {
 		return nil
-	} else if c.trimLog(ctx, c.log, c.state.Load().catalog.LogSequence); c.log.LacksSnapshotSpace() {
-		return fmt.Errorf("trim the catalog's log: %w", object.ErrNoSpace)
+	} else {
+		c.trimLog(ctx, c.log, c.state.Load().catalog.LogSequence)
+		if c.log.LacksSnapshotSpace() {
+			return fmt.Errorf("trim the catalog's log: %w", object.ErrNoSpace)
+		}
 	}
 	return nil
 }

@@ -206,7 +206,8 @@ func (c *Client) applyLogUntil(lastSequence int64) error {
 	if isRefuted {
 		next.knownSequence = 0
 	}
-	if next.catalogRevision = 0; !isUnchanged || isRefuted {
+	next.catalogRevision = 0
+	if !isUnchanged || isRefuted {
 		if err := c.replaceState(current, next); err != nil {
 			return err
 		}

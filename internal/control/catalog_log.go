@@ -68,7 +68,8 @@ func splitOperations(operations []clientv3.Op) (batches [][]clientv3.Op) {
 	for len(operations) > 0 {
 		count, byteCount := 1, len(operations[0].ValueBytes())
 		for ; count < min(len(operations), catalogBatchSize); count++ {
-			if byteCount += len(operations[count].ValueBytes()); byteCount > maxValueSize/2 {
+			byteCount += len(operations[count].ValueBytes())
+			if byteCount > maxValueSize/2 {
 				break
 			}
 		}
@@ -278,7 +279,8 @@ func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int6
 		return err
 	}
 	// The outbox omits the contents of a checkpoint, which may exceed the size of an etcd value.
-	if change.LogSequence = sequence; change.IsCheckpoint {
+	change.LogSequence = sequence
+	if change.IsCheckpoint {
 		current, err := d.readCatalog(ctx)
 		if err != nil {
 			return err

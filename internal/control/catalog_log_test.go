@@ -33,7 +33,8 @@ func newTestLog() *testLog {
 	l := &testLog{store: objecttest.NewStore()}
 	l.log = mirror.NewLog(l.store, testCredentials)
 	l.store.InjectError = func(_, key string) error {
-		if l.callCount.Add(1); l.isUnavailable.Load() || l.lostKey.Load() == key {
+		l.callCount.Add(1)
+		if l.isUnavailable.Load() || l.lostKey.Load() == key {
 			return object.ErrUnavailable
 		}
 		return nil

@@ -124,7 +124,8 @@ func (c *Client) probeLog() error {
 		if err = cmp.Or(<-applyError, err); err != nil {
 			return err
 		} else if laterSequence == 0 {
-			if err = <-termError; err == nil {
+			err = <-termError
+			if err == nil {
 				advanceEnd(&c.logCheckEnd, started.addDuration(maxCatalogAge))
 			}
 			return err

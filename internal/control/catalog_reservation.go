@@ -169,7 +169,8 @@ func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r wr
 		return err
 	}
 	r.modRevision = response.Header.Revision
-	if err = d.completeReservation(ctx, log, r); err == nil || err == errReservationChanged {
+	err = d.completeReservation(ctx, log, r)
+	if err == nil || err == errReservationChanged {
 		return nil
 	}
 	r.IsReleased = true

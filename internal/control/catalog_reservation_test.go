@@ -98,7 +98,8 @@ func TestReservationOfAPausedAuthorIsCanceledUnlessStored(t *testing.T) {
 				c := startLoggingCluster(t)
 				previousSequence := c.readContents().LogSequence
 				err := c.insertWithInterceptor("paused", func(put func() error) error {
-					if put = sync.OnceValue(put); isStored {
+					put = sync.OnceValue(put)
+					if isStored {
 						require.NoError(t, put())
 					}
 					resolve(c)

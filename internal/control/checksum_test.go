@@ -13,7 +13,8 @@ import (
 // countUndetectedFlips inverts the lowest bit of each byte of data in turn, and counts the calls of decode that succeed.
 func countUndetectedFlips(data []byte, decode func() error) (flipCount int) {
 	for index := range data {
-		if data[index] ^= 1; decode() == nil {
+		data[index] ^= 1
+		if decode() == nil {
 			flipCount++
 		}
 		data[index] ^= 1

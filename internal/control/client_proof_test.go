@@ -130,7 +130,8 @@ func TestKnownIssueCreationBesideDeletionsExhaustsProbes(t *testing.T) {
 	c, ctx, probeCount := startLoggingCluster(t), t.Context(), 0
 	proxy := c.connect(t.TempDir(), true)
 	err := proxy.CreateBucket(catalog.WithProbe(ctx, func(time.Duration) bool {
-		if probeCount++; probeCount > 3 {
+		probeCount++
+		if probeCount > 3 {
 			return false
 		}
 		position, err := c.readLogPosition(ctx)

@@ -104,7 +104,8 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 		if proposer.Pending, err = c.openPendingVotes(ctx, m.Version); err != nil {
 			return err
 		}
-		if proposer.RecoverPendingVotes(m, c.recoveredPartitions); proposer.CompletePendingVotes(m) > 0 {
+		proposer.RecoverPendingVotes(m, c.recoveredPartitions)
+		if proposer.CompletePendingVotes(m) > 0 {
 			return nil
 		}
 		latest.cluster.AdvanceMap(m, &latest.liveness, settings.DeadServerTimeout)

@@ -104,7 +104,8 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 	var errUnconfirmed error
 	if status.Settings.MembershipPaused {
 		// A holder that has not confirmed m may have a newer map, which gives slots to other servers.
-		if errUnconfirmed = checkMapVersions(cluster.Nodes, m, m.Version, false); errUnconfirmed != nil {
+		errUnconfirmed = checkMapVersions(cluster.Nodes, m, m.Version, false)
+		if errUnconfirmed != nil {
 			for index := range cluster.Nodes {
 				cluster.Nodes[index].SafeToDestroy = false
 			}
@@ -116,7 +117,8 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 		if err != nil {
 			return nil, err
 		}
-		if answer.SelectedCount = len(selected); errUnconfirmed != nil {
+		answer.SelectedCount = len(selected)
+		if errUnconfirmed != nil {
 			err = fmt.Errorf("the map may be outdated until `ecstore control resume`: %w", errUnconfirmed)
 		} else if query.Stop != nil {
 			err = cluster.CheckStop(selected, query.MaxUnavailable)

@@ -179,7 +179,8 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 			return err
 		}
 		m, err := o.abandonRemovedHolders(ctx, prober, cluster, blocked)
-		if errPrevious = err; err == errNotChosen {
+		errPrevious = err
+		if err == errNotChosen {
 			continue
 		} else if err == nil && m.Version == cluster.Map.Version {
 			err = prober.promoteNonEmptyReplicas(ctx, cluster, promotable, (*health.Partition).SelectNewNonEmptyReplicas)
@@ -202,7 +203,8 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 	}
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
 		var isReadable bool
-		if isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index]); err == nil && !isReadable {
+		isReadable, err = checkReadable(ctx, store, loss.HiddenKeys[index])
+		if err == nil && !isReadable {
 			current, err = o.replaceLostRecord(ctx, log, loss.HiddenKeys[index], current)
 		}
 	}

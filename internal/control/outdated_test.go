@@ -344,7 +344,8 @@ func TestRolledBackControlPlaneReusesNoTrimmedEntry(t *testing.T) {
 func TestUndecidedWriteOfAnEntryIsRepeated(t *testing.T) {
 	store, putCount := objecttest.NewStore(), 0
 	store.InjectError = func(method, _ string) error {
-		if putCount++; method == "Put" && putCount == 1 {
+		putCount++
+		if method == "Put" && putCount == 1 {
 			return object.ErrUndecided
 		}
 		return nil

@@ -95,7 +95,8 @@ func (d database) maintainRegistration(ctx context.Context, key string, getVersi
 			value := encodeJSON(registration{minimum, format.Latest})
 			lease, oldClientKey := clientv3.WithLease(session.Lease()), oldClientPrefix+strings.TrimPrefix(key, registrationPrefix)
 			registered = 0 // A commit that fails may take effect.
-			if _, err = d.commit(ctx, nil, clientv3.OpPut(key, value, lease), clientv3.OpPut(oldClientKey, oldClient.name, lease)); err == nil {
+			_, err = d.commit(ctx, nil, clientv3.OpPut(key, value, lease), clientv3.OpPut(oldClientKey, oldClient.name, lease))
+			if err == nil {
 				registered, reportedClient = minimum, oldClient.name
 			}
 		}

@@ -103,7 +103,8 @@ func TestProxyUploadsAnUnloggedRevocationAfterTheRestoreOfACurrentBackup(t *test
 			c.isUnavailable.Store(true)
 			require.NoError(t, c.connect(directory, true).Close())
 			c.isUnavailable.Store(false)
-			if c.restoreBackup(backupPath); isLate {
+			c.restoreBackup(backupPath)
+			if isLate {
 				require.NoError(t, c.ReplayCatalogLog(ctx, c.log, false))
 			}
 			waitUntil(t, "the proxy's lease", c.connect(directory, true).HasLease)

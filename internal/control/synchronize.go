@@ -86,7 +86,8 @@ func (c *Client) loadState() (int64, error) {
 		return 0, ErrNotInitialized
 	}
 	previous := c.state.Load()
-	if next.clusterMap, err = c.reconcileMap(*identity); errors.Is(err, errClusterMismatch) && next.settings.MembershipPaused {
+	next.clusterMap, err = c.reconcileMap(*identity)
+	if errors.Is(err, errClusterMismatch) && next.settings.MembershipPaused {
 		return 0, fmt.Errorf("the control plane was restored from the backup of another cluster: it has cluster_id=%q, expected %q", identity.ClusterID, c.GetMap().ClusterID)
 	} else if err != nil {
 		return 0, err
@@ -143,11 +144,15 @@ func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 		stored, err := placement.Decode(value)
 		if err != nil {
 			return nil, err
-		} else if newest = placement.MergeMaps(local, stored); newest.Version == stored.Version && newest.HasSameContent(stored) {
-			return nil, nil
+		} else {
+			newest = placement.MergeMaps(local, stored)
+			if newest.Version == stored.Version && newest.HasSameContent(stored) {
+				return nil, nil
+			}
 		}
 		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", stored.Version)
-		if newest.Version = max(local.Version, stored.Version+1); newest.Version == local.Version && !newest.HasSameContent(local) {
+		newest.Version = max(local.Version, stored.Version+1)
+		if newest.Version == local.Version && !newest.HasSameContent(local) {
 			newest.Version++
 		}
 		pause, err := c.pauseMembership(c.lifetime)
@@ -242,7 +247,8 @@ func (c *Client) applyEvents(events []*clientv3.Event) error {
 		case mapVersionKey:
 			// This key follows the delta in its transaction and detects one that did not apply.
 			var identity *mapIdentity
-			if identity, err = decodeJSON[mapIdentity](key, value); err == nil && identity.Version > next.clusterMap.Version {
+			identity, err = decodeJSON[mapIdentity](key, value)
+			if err == nil && identity.Version > next.clusterMap.Version {
 				next.clusterMap, err = c.reconcileMap(*identity)
 			}
 		default:

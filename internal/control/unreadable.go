@@ -82,7 +82,8 @@ func (o *Operator) ListUnreadable(ctx context.Context, credentials *security.Cre
 			if errors.Is(scanErr, errScanStopped) {
 				return
 			}
-			if err = cmp.Or(scanErr, err); scanErr != nil && !errors.Is(scanErr, errNoHolder) {
+			err = cmp.Or(scanErr, err)
+			if scanErr != nil && !errors.Is(scanErr, errNoHolder) {
 				break
 			}
 		}
@@ -161,10 +162,12 @@ func (p *prober) scanKeys(ctx context.Context, cluster *health.Cluster, partitio
 		if node := &cluster.Nodes[id-1]; node.Status != nil {
 			s.isFailing = append(s.isFailing, node.Condition == health.ConditionFailing || node.Status.Full)
 			isRemoved := node.State == placement.StateRemoved
-			if s.isRemoved = append(s.isRemoved, isRemoved); isRemoved && visitDependent != nil && index < protocol.SlotCount {
+			s.isRemoved = append(s.isRemoved, isRemoved)
+			if isRemoved && visitDependent != nil && index < protocol.SlotCount {
 				voters &^= 1 << index
 			}
-			if s.peers = append(s.peers, p.getNodePeer(s.m, id)); index < protocol.SlotCount {
+			s.peers = append(s.peers, p.getNodePeer(s.m, id))
+			if index < protocol.SlotCount {
 				s.holderCount++
 			}
 		}
@@ -241,7 +244,8 @@ func (s *partitionScanner) visitUnreadable(ctx context.Context, keys []string, v
 	for index, key := range keys {
 		if condition := &conditions[index]; s.store != nil && !condition.IsReadable {
 			reads.Go(func() (err error) {
-				if condition.IsReadable, err = checkReadable(ctx, s.store, key); errors.Is(err, errReadTimeout) {
+				condition.IsReadable, err = checkReadable(ctx, s.store, key)
+				if errors.Is(err, errReadTimeout) {
 					recoverySteps[index] = fmt.Sprintf("a read in partition %d failed because %v", s.partition, errReadTimeout)
 					return nil
 				}

@@ -114,7 +114,8 @@ func TestScanFindsTheKeysThatDependOnRemovedServers(t *testing.T) {
 	} {
 		cluster := &health.Cluster{Map: m, Nodes: health.ListNodes(m), Partitions: []health.Partition{{Voters: protocol.AllSlots}}}
 		for index := range cluster.Nodes {
-			if cluster.Nodes[index].Status = new(admin.StorageStatus); index < removedCount {
+			cluster.Nodes[index].Status = new(admin.StorageStatus)
+			if index < removedCount {
 				cluster.Nodes[index].State = placement.StateRemoved
 			}
 		}

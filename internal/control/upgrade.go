@@ -64,7 +64,8 @@ func (d database) readUpgradeStatus(ctx context.Context) (status UpgradeStatus, 
 	if err != nil {
 		return status, nil, err
 	}
-	if status.ClusterVersion, status.RequiredVersion = m.ClusterVersion, m.ClusterVersion; m.ClusterVersion == format.Latest {
+	status.ClusterVersion, status.RequiredVersion = m.ClusterVersion, m.ClusterVersion
+	if m.ClusterVersion == format.Latest {
 		return status, nil, nil
 	}
 	if status.RequiredVersion, err = d.readRequiredVersion(ctx); err != nil {

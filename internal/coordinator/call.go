@@ -35,7 +35,8 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 			r.schedule.landingEnd = 0
 		}
 		var isValid bool
-		if request.Deadline, isValid = node.translateDeadline(r.schedule.deadline); !isValid {
+		request.Deadline, isValid = node.translateDeadline(r.schedule.deadline)
+		if !isValid {
 			return false
 		}
 	}
@@ -45,7 +46,8 @@ func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Reque
 	e, size := r.event, wire.EstimateRequestSize(request)
 	e.cluster, e.scheduling = r.cluster, wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}
 	lane := r.chooseConnection(slot, request)
-	if e.request = request; request.Kind.IsOneWay() {
+	e.request = request
+	if request.Kind.IsOneWay() {
 		return e.batch.Send(node.Peer, lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)
@@ -99,7 +101,8 @@ func (r *Run) Receive(token uint32, payload []byte, err error) {
 // handleOutcome ends a call, whose reply or error came at the time arrived.
 func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived time.Duration) {
 	slot := token.getSlot()
-	if r.references--; token.getReroutes() != r.reroutes[slot] {
+	r.references--
+	if token.getReroutes() != r.reroutes[slot] {
 		return
 	}
 	class, reply := token.getClass(), &r.event.reply

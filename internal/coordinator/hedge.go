@@ -79,7 +79,8 @@ func (c *Cluster) decideHedge(nodes *[protocol.MaxSourceCount]*Node, late protoc
 		isFree = isFree && (nodes[source] == nil || c.isKnownSlow(nodes[source], now))
 	}
 	isCharged = !isFree && !c.hedges.isExhausted()
-	if isAllowed = isFree || isCharged || isOverdue; isAllowed {
+	isAllowed = isFree || isCharged || isOverdue
+	if isAllowed {
 		c.hedges.hedgeCount.Add(1)
 	} else {
 		c.hedges.postponedCount.Add(1)

@@ -30,7 +30,8 @@ func (h *replyHold) countReply(token callToken) (isEarly bool) {
 	if h.isOfEarlierStep(token) {
 		return true
 	}
-	if isEarly = h.quota > 0; isEarly {
+	isEarly = h.quota > 0
+	if isEarly {
 		h.quota--
 	}
 	return isEarly

@@ -121,7 +121,8 @@ func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 // too, ten reads are no quicker than one, and make more of them late. Concurrent calls may overwrite each other.
 func (e *latencyEstimate) detectSpread(isLate bool, now time.Duration) {
 	if score := e.spreadScore.Load(); isLate {
-		if e.spreadScore.Store(min(score+lateSpreadScore, congestedSpreadScore)); score+lateSpreadScore >= congestedSpreadScore {
+		e.spreadScore.Store(min(score+lateSpreadScore, congestedSpreadScore))
+		if score+lateSpreadScore >= congestedSpreadScore {
 			e.congestionEnd.Store(int64(now + congestionDuration))
 		}
 	} else if score > 0 {
@@ -145,7 +146,8 @@ func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
 }
 
 func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) {
-	if c.latencies[class].moveMedian(latency); class.readsDisk() {
+	c.latencies[class].moveMedian(latency)
+	if class.readsDisk() {
 		// A delay that votes have too is not that of a disk.
 		c.latencies[class].detectCongestion(hedgeMargins[class]+min(2*c.latencies[classRead].getMedian(), maxHealthyDiskLatency), now)
 	}

@@ -127,7 +127,8 @@ func (n *Node) hasLastingMark(now time.Duration) bool {
 func (n *Node) recordDiskRead(isLate bool) {
 	switch score := n.diskScore.Load(); {
 	case isLate:
-		if n.diskScore.Store(min(score+lateReadScore, slowDiskScore)); score+lateReadScore >= slowDiskScore {
+		n.diskScore.Store(min(score+lateReadScore, slowDiskScore))
+		if score+lateReadScore >= slowDiskScore {
 			n.setConditions(conditionSlowDisk, true)
 		}
 	case score > 0:

@@ -120,7 +120,8 @@ func (c *Cluster) admitPieces(now time.Duration, own *PiecePermit) {
 	q := &c.pieces
 	for index := 0; index < len(q.waiting) && q.shared.hasCapacity(initialSharedWindow, maxSharedWindow, now, c.config.Timing); {
 		if index == maxSkippedPieces {
-			if index = slices.Index(q.waiting, own); index < maxSkippedPieces {
+			index = slices.Index(q.waiting, own)
+			if index < maxSkippedPieces {
 				return
 			}
 			own = nil
@@ -215,7 +216,8 @@ func (p *PiecePermit) TrackCall(slot protocol.Slot, node *Node, receiver rpc.Rec
 	p.cluster.pieces.mutex.Lock()
 	defer p.cluster.pieces.mutex.Unlock()
 	call := &PieceCall{permit: p, slot: slot, receiver: receiver}
-	if p.callCount++; p.reserved[slot].window == &node.window {
+	p.callCount++
+	if p.reserved[slot].window == &node.window {
 		call.charge, p.reserved[slot] = p.reserved[slot], windowCharge{}
 	} else {
 		call.charge = node.window.addCharge(p.size, getUptime())
@@ -238,12 +240,15 @@ func (c *PieceCall) endCall(isAcknowledged bool) {
 	defer p.cluster.pieces.mutex.Unlock()
 	now := getUptime()
 	c.charge.window.isSilent = false
-	if p.callCount--; isAcknowledged {
+	p.callCount--
+	if isAcknowledged {
 		c.charge.recordAcknowledgement(now, timing)
 		p.acknowledged.Add(c.slot)
 		// The quickest servers show the state of the shared link.
-		if p.acknowledgementCount++; p.acknowledgementCount == protocol.VoteQuorum {
-			if p.shared.recordAcknowledgement(now, timing); now-p.shared.start > timing.Deadline/10 {
+		p.acknowledgementCount++
+		if p.acknowledgementCount == protocol.VoteQuorum {
+			p.shared.recordAcknowledgement(now, timing)
+			if now-p.shared.start > timing.Deadline/10 {
 				p.drainTimeout = (now - p.shared.start) / 2
 				time.AfterFunc(p.drainTimeout, p.checkDrain)
 			}

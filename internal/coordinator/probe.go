@@ -124,7 +124,8 @@ func (p *diskProbe) recordRead(class trafficClass) {
 	latency := now - n.diskProbes.lastEvent
 	n.latencies[class].observeLatency(latency, now)
 	isLate := n.cluster.isSlowDiskRead(class, latency)
-	if n.recordDiskRead(isLate); !isLate {
+	n.recordDiskRead(isLate)
+	if !isLate {
 		n.diskProbes.interval = 0
 	}
 	n.diskProbes.finishProbe(now)

@@ -35,8 +35,11 @@ func (c *Cluster) CheckReady(ctx context.Context) error {
 	for _, err := range c.pingNodes(ctx, nodes) {
 		if err != nil {
 			lastErr = err
-		} else if replyCount++; replyCount == protocol.VoteQuorum {
-			return nil
+		} else {
+			replyCount++
+			if replyCount == protocol.VoteQuorum {
+				return nil
+			}
 		}
 	}
 	return fmt.Errorf("%w: %d of %d answered, and a request needs %d: %v", ErrTooFewServers, replyCount, len(nodes), protocol.VoteQuorum, lastErr)

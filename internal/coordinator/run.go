@@ -131,7 +131,8 @@ func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermi
 	operation.Start()
 	r.endEvent()
 	r.mutex.Unlock()
-	if <-r.result; r.schedule.isShed {
+	<-r.result
+	if r.schedule.isShed {
 		return errShed
 	}
 	return operation.Err()
@@ -174,7 +175,8 @@ func (r *Run) checkFinished() {
 func (r *Run) endEvent() {
 	e := r.event
 	// An Operation that acts or ends before its quorum must not wait for what has already arrived.
-	if r.checkFinished(); e.callCount > 0 || r.operation == nil {
+	r.checkFinished()
+	if e.callCount > 0 || r.operation == nil {
 		r.releaseHeldReplies()
 	}
 	if r.operation != nil {

@@ -82,7 +82,8 @@ func (r *Run) checkLanding() {
 	if s.limitsOnlyQueuedLands {
 		progressTime = s.start // The first piece on a link that has just slowed can take longer than landingEnd.
 	}
-	switch s.landingEnd = 0; {
+	s.landingEnd = 0
+	switch {
 	case r.resultSent || !r.permit.isProgressing(progressTime):
 	case !s.limitsOnlyQueuedLands || !r.permit.hasCommitQuorum():
 		s.deadline, s.isLandingLate = min(s.deadline, r.now), true

@@ -68,7 +68,8 @@ func (w *sendWindow) addCharge(size int64, now time.Duration) windowCharge {
 // recordAcknowledgement adjusts the limit.
 func (c *windowCharge) recordAcknowledgement(now time.Duration, timing protocol.Timing) {
 	w, latency := c.window, max(now-c.start, time.Microsecond)
-	if w.lastProgress, w.lastAcknowledgement = now, now; c.previous.inFlight == 0 || latency < w.baseLatency {
+	w.lastProgress, w.lastAcknowledgement = now, now
+	if c.previous.inFlight == 0 || latency < w.baseLatency {
 		w.baseLatency = latency
 	}
 	w.delivered += c.size

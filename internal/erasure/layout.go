@@ -103,7 +103,8 @@ func (l *Layout) GetNextStripe(stripe Stripe) (_ Stripe, exists bool) {
 	stripe.ObjectOffset += int64(stripe.Length)
 	stripe.FragmentOffset += int64(stripe.GetStoredLength())
 	run := l.getRun(stripe.runIndex)
-	if stripe.number++; stripe.number == countStripes(run.Size) {
+	stripe.number++
+	if stripe.number == countStripes(run.Size) {
 		stripe.number, stripe.partIndex = 0, stripe.partIndex+1
 	}
 	if stripe.partIndex == int64(run.Count) {
@@ -132,7 +133,8 @@ func (l *Layout) findStripe(offset int64, getPartLength func(partSize int64) int
 		run := l.getRun(stripe.runIndex)
 		partLength := getPartLength(run.Size)
 		stripe.partIndex = int64(run.Count)
-		if exists = offset < stripe.partIndex*partLength; exists {
+		exists = offset < stripe.partIndex*partLength
+		if exists {
 			stripe.partIndex, stripe.number = offset/partLength, offset%partLength/stripeLength
 		}
 		stripe.ObjectOffset += stripe.partIndex*run.Size + stripe.number*MaxStripeLength

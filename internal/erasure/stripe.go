@@ -113,7 +113,8 @@ func (s *Stripe) Rebuild(fragments *Chunks, targets protocol.SlotSet, chunks *Ch
 // chooseSources returns the 10 lowest indexes of present, which include all its data indexes.
 func chooseSources(present protocol.SlotSet) (sources protocol.SlotSet, err error) {
 	for index := range present.All() {
-		if sources.Add(index); sources.Count() == protocol.DataFragmentCount {
+		sources.Add(index)
+		if sources.Count() == protocol.DataFragmentCount {
 			return sources, nil
 		}
 	}

@@ -167,7 +167,8 @@ func (f *Fetcher) decodeWindowReply(payload []byte, err error) (reply wire.Strea
 	if err == nil {
 		reply, err = wire.DecodeStreamData(payload)
 	}
-	if f.recordOutcome(reply.Status, err); err != nil {
+	f.recordOutcome(reply.Status, err)
+	if err != nil {
 		reply.Status = protocol.StatusFailed
 	}
 	return reply
@@ -260,10 +261,12 @@ func (f *Fetcher) receiveOpen(token uint32, payload []byte, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	slot, source := protocol.Slot(token), &f.Sources[token]
-	if f.recordOutcome(reply.Status, err); err == nil && reply.FragmentVersion == f.Version {
+	f.recordOutcome(reply.Status, err)
+	if err == nil && reply.FragmentVersion == f.Version {
 		for _, fragment := range reply.Fragments {
 			// An open does not read the disk, so it says nothing about Slow.
-			switch f.slow &^= 1 << slot &^ f.Slow; {
+			f.slow &^= 1 << slot &^ f.Slow
+			switch {
 			case source.Excluded.Contains(fragment.Index):
 			case len(fragment.Data) == 0:
 				source.Open.Add(fragment.Index)

@@ -67,7 +67,8 @@ func (s *StripeFetch) Start() {
 	f := s.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if s.started = time.Now(); s.Stripe.FragmentOffset == 0 {
+	s.started = time.Now()
+	if s.Stripe.FragmentOffset == 0 {
 		f.first = s
 	}
 	s.requestChunks()
@@ -171,7 +172,8 @@ func (s *StripeFetch) Receive(token uint32, payload []byte, err error) {
 	case !s.sealed && !s.verified.Contains(call.index):
 		isStored = s.copyChunk(call, reply.Data)
 	}
-	if windows.pending.Remove(call.index); windows.pending == 0 {
+	windows.pending.Remove(call.index)
+	if windows.pending == 0 {
 		s.pendingSlots.Remove(call.slot)
 	}
 	if !isStored || s.pendingSlots == 0 || s.isSufficient(s.verified) {
@@ -239,7 +241,8 @@ func (s *StripeFetch) Wait(ctx context.Context, shouldRetry bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for !s.isSufficient(s.verified) || s.copying != 0 {
-		if s.sealed = s.isSufficient(s.verified); !s.sealed {
+		s.sealed = s.isSufficient(s.verified)
+		if !s.sealed {
 			s.requestChunks()
 			// The transport ends every call, so a stalled server cannot hold the stripe for ever.
 			switch {
@@ -285,7 +288,8 @@ func (s *StripeFetch) Release() {
 	f := s.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if s.sealed = true; s.copying == 0 {
+	s.sealed = true
+	if s.copying == 0 {
 		buffer.Put(s.Memory)
 		s.Memory = nil
 	}

@@ -8,7 +8,8 @@ func (m *Map) ListPartitionGroups() []uint32 {
 		clear(slotCounts)
 		for _, id := range m.Partitions[partition].Nodes {
 			group := m.GetNode(id).Group
-			if slotCounts[group]++; slotCounts[group] > slotCounts[groups[partition]] {
+			slotCounts[group]++
+			if slotCounts[group] > slotCounts[groups[partition]] {
 				groups[partition] = group
 			}
 		}

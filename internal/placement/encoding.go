@@ -116,7 +116,8 @@ func ApplyDelta(base *Map, data []byte) (*Map, error) {
 		return nil, fmt.Errorf("encoded map of %d bytes fails its checksum", len(data))
 	}
 	d := &decoder{data: data[:length]}
-	if d.version = format.Version(d.readNumber(math.MaxUint16)); !d.version.IsSupported() {
+	d.version = format.Version(d.readNumber(math.MaxUint16))
+	if !d.version.IsSupported() {
 		return nil, fmt.Errorf("map format %d is not supported: expected at most %d", d.version, format.Latest)
 	}
 	baseVersion := d.readNumber(math.MaxUint64)

@@ -73,7 +73,8 @@ func TestRemainderOfADrainedGroupJoinsAnother(t *testing.T) {
 	keptCount := 0
 	for index, node := range m.Nodes {
 		if node.Group == 1 {
-			if keptCount++; keptCount > 5 {
+			keptCount++
+			if keptCount > 5 {
 				m.Nodes[index].State = StateDraining
 			}
 		}

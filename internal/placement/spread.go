@@ -205,7 +205,8 @@ func canKeepTolerances(members []*member, tolerances DomainTolerances) bool {
 	for level := range levelCount {
 		nodeCounts, capacity := map[int]int{}, 0
 		for _, m := range members {
-			if nodeCounts[m.domains[level]]++; nodeCounts[m.domains[level]] <= tolerances[level].MaxSlots {
+			nodeCounts[m.domains[level]]++
+			if nodeCounts[m.domains[level]] <= tolerances[level].MaxSlots {
 				capacity++
 			}
 		}

@@ -32,7 +32,8 @@ func convergeWithFullNodes(t *testing.T, m *Map, down, full map[protocol.NodeID]
 		require.Less(t, round, 1000, "the map does not converge")
 		before := m.Clone()
 		reportAll(m, func() bool { return true })
-		if m.Advance(down, full); m.HasSameContent(before) {
+		m.Advance(down, full)
+		if m.HasSameContent(before) {
 			return
 		}
 	}
@@ -49,7 +50,8 @@ func TestDrainWaitsForTheNodesThatKeepTheTolerance(t *testing.T) {
 			addHost(t, m, "new-rack-0", 14)
 			for rack := 1; rack < 4; rack++ {
 				for id := range addHost(t, m, fmt.Sprint("new-rack-", rack), 14) {
-					if down[id], full[id] = condition != "full", condition == "full"; condition == "dead" {
+					down[id], full[id] = condition != "full", condition == "full"
+					if condition == "dead" {
 						m.GetNode(id).State = StateDead
 					}
 				}
@@ -95,7 +97,8 @@ func TestDeadHostOfAGroupOfFourteenIsReplacedInAnotherGroup(t *testing.T) {
 			m := mustBuildMap(t, makeRackedHosts(28, 5, 28, 1), 32)
 			down, full := map[protocol.NodeID]bool{}, map[protocol.NodeID]bool{}
 			for index, node := range m.Nodes {
-				if full[node.ID] = isOtherGroupFull && node.Group != m.Nodes[0].Group; node.Host == m.Nodes[0].Host {
+				full[node.ID] = isOtherGroupFull && node.Group != m.Nodes[0].Group
+				if node.Host == m.Nodes[0].Host {
 					m.Nodes[index].State, down[node.ID] = StateDead, true
 				}
 			}

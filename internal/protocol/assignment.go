@@ -184,7 +184,8 @@ func (a *Assignment) Merge(other *Assignment) bool {
 	case other.Epoch > a.Epoch:
 		*a = *other
 	case other.Epoch == a.Epoch:
-		if a.FinishJoins(^other.Joining); other.Joining == 0 && other.History == nil {
+		a.FinishJoins(^other.Joining)
+		if other.Joining == 0 && other.History == nil {
 			a.History = nil
 		}
 	}

@@ -76,7 +76,8 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 		merged.Guarded = other.Guarded
 	}
 	merged.WriteWatermark = c.WriteWatermark.Max(other.WriteWatermark)
-	if merged.Reserved.merge(&other.Reserved); merged == *c {
+	merged.Reserved.merge(&other.Reserved)
+	if merged == *c {
 		return c
 	}
 	return &merged
@@ -104,7 +105,8 @@ func (k *KeyState) applyConsensus(m *Mutation) (changed bool) {
 func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 	switch c := k.Consensus; request.Kind {
 	case RequestBallot:
-		if reply.Consensus = c; c.Proposal != nil && c.Accepted == c.Promise {
+		reply.Consensus = c
+		if c.Proposal != nil && c.Accepted == c.Promise {
 			// The request was an accept, or has been refused.
 			reply.Consensus = &Consensus{Promise: c.Promise, Accepted: c.Accepted}
 		}

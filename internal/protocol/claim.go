@@ -66,7 +66,8 @@ func decodeClaim(outcome string) *uploadClaim {
 	}
 	claim, encoded := new(uploadClaim), []byte(outcome)
 	length, err := binary.Decode(encoded, binary.BigEndian, &claim.claimTarget)
-	if encoded = encoded[length:]; err != nil || len(encoded)%8 != 0 {
+	encoded = encoded[length:]
+	if err != nil || len(encoded)%8 != 0 {
 		return nil
 	}
 	claim.isPublished = len(encoded) == 0

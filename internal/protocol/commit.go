@@ -92,7 +92,8 @@ func (c *committer) sendCommits(slots SlotSet) {
 		request.Confirmed = c.state.ID
 	}
 	for slot := range slots.All() {
-		if request.State = c.state; c.deltaSlots.Contains(slot) {
+		request.State = c.state
+		if c.deltaSlots.Contains(slot) {
 			request.State.Marker, request.State.Values[RegisterHeaders] = nil, ""
 		}
 		if c.sendRequest(slot, c.getRoundTag()) {
@@ -148,7 +149,8 @@ func (c *committer) redirectCommits(changed SlotSet) {
 
 func (c *committer) handleCommitError(slot Slot, tag Tag) {
 	if tag == c.getRoundTag() {
-		if c.commitPending.Remove(slot); !c.done && c.claimReconnect(slot) {
+		c.commitPending.Remove(slot)
+		if !c.done && c.claimReconnect(slot) {
 			c.sendCommits(1 << slot)
 		}
 		c.advanceCommit()

@@ -161,7 +161,8 @@ func (c *ConditionalChange) queryTime(next func()) {
 		query.isQueryOnly, query.replaced = true, c.write.replaced
 		return query
 	}, func(err error) {
-		if c.wallNanos = query.position.WallNanos; err != nil {
+		c.wallNanos = query.position.WallNanos
+		if err != nil {
 			c.write.end(err)
 		} else {
 			next()
@@ -213,7 +214,8 @@ func (c *ConditionalChange) checkBase() (needsBallot bool) {
 
 // findOwnOutcome is findOutcome that also uses the chosen decisions.
 func (c *ConditionalChange) findOwnOutcome() (isChosen, isKnown bool) {
-	if isChosen, isKnown = c.own.findOutcome(&c.base); isKnown || mutation.IsDisabled("a proposer looks its proposal up among the decisions") {
+	isChosen, isKnown = c.own.findOutcome(&c.base)
+	if isKnown || mutation.IsDisabled("a proposer looks its proposal up among the decisions") {
 		return isChosen, isKnown
 	}
 	if version := c.own.State.ID.Version; c.decisions.hasVersion(version.ID) {
@@ -299,7 +301,8 @@ func (c *ConditionalChange) runBallotRound(request *Consensus, required *StateID
 		}
 		return round
 	}, func(err error) {
-		switch c.highest = c.highest.Max(round.highest).Max(c.ballot.Round); err {
+		c.highest = c.highest.Max(round.highest).Max(c.ballot.Round)
+		switch err {
 		case nil:
 			next(round)
 		case ErrContended:
@@ -504,7 +507,8 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 		marker = *w.options.Marker
 		w.fillHolders(&marker)
 	}
-	if marker.Ancestors = []uint64{base.ID.Version.ID.getPrefix()}; base.Marker != nil {
+	marker.Ancestors = []uint64{base.ID.Version.ID.getPrefix()}
+	if base.Marker != nil {
 		marker.Ancestors = append(marker.Ancestors, base.Marker.Ancestors[:min(len(base.Marker.Ancestors), MaxAncestors-1)]...)
 	}
 	// The data timestamp is that of the base, so the headers carry the time of the change.

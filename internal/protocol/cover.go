@@ -34,7 +34,8 @@ func (d *demand) cover(sources, preferred SlotSet) (chosen SlotSet) {
 			break
 		}
 		chosen.Add(best)
-		if d.indexes |= d.offers[best]; d.writable.Contains(best) {
+		d.indexes |= d.offers[best]
+		if d.writable.Contains(best) {
 			d.holderCount--
 		}
 	}

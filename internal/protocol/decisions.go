@@ -83,7 +83,8 @@ func (l *decisionList) decode(encoded []byte) (isValid bool) {
 	}
 	for len(encoded) >= decisionLength {
 		entry := decision{Round: readRound(encoded), ID: VersionID(encoded[8:])}
-		if encoded = encoded[decisionLength:]; hasKinds {
+		encoded = encoded[decisionLength:]
+		if hasKinds {
 			if len(encoded) < 2 || len(encoded) < 2+int(encoded[1]) {
 				return false
 			}
@@ -158,7 +159,8 @@ func (l *decisionList) addDecision(added decision) {
 		if entry.kind == decisionCompletion || entryCount <= minDecisionCount || entryCount <= maxDecisionCount && !isExpired {
 			return false
 		}
-		if l.omittedRound = max(l.omittedRound, entry.Round); entry.kind == decisionUnclassified {
+		l.omittedRound = max(l.omittedRound, entry.Round)
+		if entry.kind == decisionUnclassified {
 			l.omitRounds(entry.Round)
 		} else if entry.kind == decisionReleased {
 			l.releasedRound = max(l.releasedRound, entry.Round)

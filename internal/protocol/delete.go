@@ -70,7 +70,8 @@ func (d *Delete) advanceQuery() {
 		}
 		return
 	}
-	if d.position = d.choosePosition(d.highest); d.isQueryOnly {
+	d.position = d.choosePosition(d.highest)
+	if d.isQueryOnly {
 		d.end(nil)
 	} else {
 		d.publishVersion(State{ID: StateID{Version: Version{Timestamp: d.position.Timestamp, ID: d.version}}, Marker: tombstone})

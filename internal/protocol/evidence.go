@@ -54,7 +54,8 @@ func (e *evidence) recordReport(slot Slot, reply *Reply) {
 	start := int32(len(e.inventory))
 	e.inventory = append(e.inventory, reply.Inventory...)
 	e.reports[slot] = fragmentReport{reply.Clock.Boot, reply.State.ID.Version.ID, reply.Confirmed.Version.ID, reply.Held, start, int32(len(e.inventory))}
-	if e.verified.Remove(slot); reply.IsVerified {
+	e.verified.Remove(slot)
+	if reply.IsVerified {
 		e.verified.Add(slot)
 	}
 }

@@ -110,7 +110,8 @@ func (c *ConditionalChange) probeGuard() {
 			w.promise, w.probeCount = probe.promise, 0
 		}
 		w.probeCount++
-		switch c.highest = c.highest.Max(w.promise.Round); {
+		c.highest = c.highest.Max(w.promise.Round)
+		switch {
 		case err != ErrGuarded:
 			finish(err)
 		case hasAdvanced:

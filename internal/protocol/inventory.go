@@ -116,7 +116,8 @@ func (f *KeyInventory) SelectTarget(rejected []VersionID) {
 			f.Target.Merge(state)
 		}
 	}
-	if f.isUndecided = !f.Target.ID.Covers(&undecidable); f.isUndecided {
+	f.isUndecided = !f.Target.ID.Covers(&undecidable)
+	if f.isUndecided {
 		f.Target = State{}
 	}
 }

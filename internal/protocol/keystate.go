@@ -221,7 +221,8 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		retired, changed = k.applyLand(m, retired), true
 	case MutationCommit:
 		isApplicable, replaced := m.State.Marker != nil || m.State.ID.Version == k.State.ID.Version, k.State.ID
-		if changed = isApplicable && !k.refusesCommit(m) && k.State.mergeCommit(&m.State); changed {
+		changed = isApplicable && !k.refusesCommit(m) && k.State.mergeCommit(&m.State)
+		if changed {
 			k.State.inheritHeaderTime(&replaced)
 			k.Complete, k.JoinEpoch = false, m.JoinEpoch
 		}
@@ -237,7 +238,8 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 			k.Complete = false
 		}
 	case MutationMarkDamaged:
-		if changed = k.markDamaged(&m.Fragment); changed && mutation.IsDisabled("a damaged fragment is kept") {
+		changed = k.markDamaged(&m.Fragment)
+		if changed && mutation.IsDisabled("a damaged fragment is kept") {
 			retired = k.retire(retired, m.Fragment.isSameFragment)
 		}
 	case MutationReopen:
@@ -248,7 +250,8 @@ func (k *KeyState) Apply(m *Mutation, retired []Fragment) (_ []Fragment, changed
 		changed = k.Abstention != m.Abstention
 		k.Abstention = m.Abstention
 	case MutationForget:
-		if changed = k.State.Marker != nil && k.State.ID == m.State.ID; changed {
+		changed = k.State.Marker != nil && k.State.ID == m.State.ID
+		if changed {
 			if !m.KeepsFragments {
 				retired = k.retire(retired, k.isDurable)
 			}
@@ -285,7 +288,8 @@ func (k *KeyState) applyConfirm(m *Mutation, retired []Fragment) (_ []Fragment, 
 		return retired, changed
 	}
 	changed = changed || k.Complete != hasHome
-	if k.Complete = hasHome; !hasHome {
+	k.Complete = hasHome
+	if !hasHome {
 		return retired, changed
 	}
 	// Handoff fragments go only now, when every home slot has its own: the version then survives

@@ -247,7 +247,8 @@ func (q *entryQueue) popReporters(key string, previous []*scannedServer) (report
 	for reporters = previous[:0]; len(*q) > 0 && q.getLowestKey() == key; {
 		server := (*q)[0]
 		reporters = append(reporters, server)
-		if server.current, server.Entries = &server.Entries[0], server.Entries[1:]; len(server.Entries) == 0 {
+		server.current, server.Entries = &server.Entries[0], server.Entries[1:]
+		if len(server.Entries) == 0 {
 			heap.Pop(q)
 		} else {
 			heap.Fix(q, 0)

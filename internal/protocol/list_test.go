@@ -150,7 +150,8 @@ func TestListRoundMerge(t *testing.T) {
 			require.NoError(t, err)
 			actual := map[string]int64{}
 			for _, item := range items {
-				if actual[item.Key] = undecided; item.Entry != nil {
+				actual[item.Key] = undecided
+				if item.Entry != nil {
 					actual[item.Key] = item.Entry.Size
 				}
 			}

@@ -80,7 +80,8 @@ func (r *Request) needsUnfinished() bool {
 // recordHeaderTime keeps the next version from reporting an earlier time than a header update of
 // reply's version. It only raises the next data timestamp, as a wall clock that is ahead does.
 func (v *votes) recordHeaderTime(reply *Reply) {
-	if v.highest = v.highest.Max(reply.State.ID.GetLatestTime()); reply.Consensus != nil {
+	v.highest = v.highest.Max(reply.State.ID.GetLatestTime())
+	if reply.Consensus != nil {
 		// The round bounds the date of a conditional write in progress.
 		v.highest = v.highest.Max(reply.Consensus.Promise.Round).Max(reply.Consensus.WriteWatermark)
 	}

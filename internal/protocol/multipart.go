@@ -60,7 +60,8 @@ func (c *Completion) Run() error {
 		if conflict, isConflict := errors.AsType[*claimConflict](err); isConflict {
 			err = c.resolveConflict(conflict.claim)
 		} else if errors.Is(err, errPublished) {
-			if err = c.restoreFragments(); err == nil {
+			err = c.restoreFragments()
+			if err == nil {
 				err = c.settleFailedChanges(c.Version)
 			}
 		} else if errors.Is(err, errReplaced) {
@@ -276,7 +277,8 @@ func (c *Completion) restoreFragments() error {
 	if !isSuperseded(err) {
 		return err
 	}
-	switch _, err = c.readUnpublished(); {
+	_, err = c.readUnpublished()
+	switch {
 	case errors.Is(err, errPublished):
 		return errRestart
 	default:

@@ -80,7 +80,8 @@ func (c *Completion) joinClaim(a *completionAttempt, proposed *claimTarget, canJ
 	if claim != nil && !claim.isPublished && canJoin(claim) {
 		return claim, nil
 	}
-	switch a.target = nil; outcome {
+	a.target = nil
+	switch outcome {
 	case abortOutcome:
 		return nil, ErrNotFound
 	case "":

@@ -119,7 +119,8 @@ func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
 	if err != nil {
 		return err
 	}
-	switch err = claim.checkState(resolution.Result(), resolution.baseReclaimed); {
+	err = claim.checkState(resolution.Result(), resolution.baseReclaimed)
+	switch {
 	case err != ErrSuperseded, mutation.IsDisabled("a resolution looks the successor of the base up"):
 	case resolution.decisions.hasCompletion(claim.Version):
 		return errReplaced

@@ -84,7 +84,8 @@ func (r *UploadRecord) ResolveInterruptedClaim() error {
 	if claim == nil || claim.isPublished {
 		return err
 	}
-	if err = r.resolveClaim(claim); err == ErrSuperseded && !claim.IsConditional {
+	err = r.resolveClaim(claim)
+	if err == ErrSuperseded && !claim.IsConditional {
 		err = r.checkWriteWatermark(claim)
 	}
 	if err != errPublished && err != errReplaced {

@@ -55,7 +55,8 @@ func (r *UploadRecord) DecideAbort() error {
 			return err
 		}
 		claim := decodeClaim(outcome)
-		if err = r.resolveClaim(claim); err == errPublished {
+		err = r.resolveClaim(claim)
+		if err == errPublished {
 			err = cmp.Or(r.checkFragments(claim), err)
 		}
 		switch {

@@ -131,7 +131,8 @@ func (e *exchange) prepareRequest(kind RequestKind) *Request {
 
 // sendRequest sends the prepared request.
 func (e *exchange) sendRequest(slot Slot, tag Tag) bool {
-	if e.request.Assignment = nil; e.Assignment.GetFirstPredecessor(slot).Node != 0 {
+	e.request.Assignment = nil
+	if e.Assignment.GetFirstPredecessor(slot).Node != 0 {
 		e.request.Assignment = new(e.Assignment)
 	}
 	return !e.replaced.Contains(slot) && e.Sender.Send(slot, tag, &e.request)
@@ -163,7 +164,8 @@ func (e *exchange) applyReplyEpoch(slot Slot, reply *Reply) (replicaState Replic
 // reroute follows applyReplyEpoch, and returns the slots that have changed their server. Nothing that was
 // sent to them is answered, and they are as new to the Operation.
 func (e *exchange) reroute() (changed SlotSet) {
-	if changed, e.changed = e.changed, 0; changed == 0 {
+	changed, e.changed = e.changed, 0
+	if changed == 0 {
 		return 0
 	}
 	if routed := e.Sender.Reroute(&e.Assignment, changed); !mutation.IsDisabled("operation asks the new holder") {

@@ -43,7 +43,8 @@ func changeOutcome(executor Executor, recordKey string, replace func(outcome str
 				return "", ErrNotFound
 			}
 			outcome, tags := SplitOutcome(current.Values[RegisterTags])
-			if result = replace(outcome); result == outcome {
+			result = replace(outcome)
+			if result == outcome {
 				return "", errOutcomeUnchanged
 			}
 			return outcomePrefix + string([]byte{byte(len(result))}) + result + tags, nil

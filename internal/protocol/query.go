@@ -43,7 +43,8 @@ func (q *querier) finishQuery(slot Slot, reply *Reply) (changed SlotSet) {
 }
 
 func (q *querier) handleQueryError(slot Slot) {
-	if q.queryPending.Remove(slot); q.claimReconnect(slot) {
+	q.queryPending.Remove(slot)
+	if q.claimReconnect(slot) {
 		q.sendQueries(1 << slot)
 	}
 }

@@ -50,7 +50,8 @@ func TestWatermarkIsOldestStateWithVotes(t *testing.T) {
 			voterCount, diskCount := 0, 0
 			for slot, state := range states {
 				if state.ID.compareRegister(&candidate.ID, RegisterTags) <= 0 && replicaStates[slot] <= ReplicaStale {
-					if diskCount++; replicaStates[slot] == ReplicaVoter {
+					diskCount++
+					if replicaStates[slot] == ReplicaVoter {
 						voterCount++
 					}
 				}

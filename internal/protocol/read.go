@@ -101,7 +101,8 @@ func (r *Read) Init(route Route, options ReadOptions) {
 	r.Route, r.options, r.confirmed = route, options, options.Known.ID
 	r.inventory, r.fences, r.candidates, r.targets = inventory, fences, candidates, targets
 	r.sources.setState(AllSlots, sourceUnasked)
-	if r.sources.maxRequestCount = MaxReadRequests; options.precedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
+	r.sources.maxRequestCount = MaxReadRequests
+	if options.precedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
 		r.sources.maxRequestCount = maxChangeReadRequests
 	}
 	if options.Registrant.Node != 0 {
@@ -232,7 +233,8 @@ func (r *Read) advance() {
 	for !r.done {
 		r.resolveDigests()
 		var isDecided bool
-		if r.targets, isDecided = r.decideResult(r.targets[:0], &r.result); isDecided {
+		r.targets, isDecided = r.decideResult(r.targets[:0], &r.result)
+		if isDecided {
 			r.finish(nil)
 		} else if batch := r.planRequests(r.targets); batch.sources != 0 && r.sources.getBudget() > 0 {
 			r.sendBatch(&batch)
@@ -273,7 +275,8 @@ func (r *Read) sendBatch(batch *requestBatch) {
 				request.Registrant = r.options.Registrant
 			}
 		}
-		if request.Fetch = batch.fetch; !batch.fetching.Contains(source) {
+		request.Fetch = batch.fetch
+		if !batch.fetching.Contains(source) {
 			request.Fetch.Mode = FetchNothing
 		} else {
 			// A move leaves the whole copy on the former holder.
@@ -331,7 +334,8 @@ func (r *Read) recordAnswer(source Slot, replicaState ReplicaState, reply *Reply
 		c.delivered |= c.requested & final & s.fetching
 		c.queried |= c.requested & final &^ s.writing
 		if len(reply.Fragments) > 0 && c.described.ID.Version.ID == reply.FragmentVersion && c.described.IsLive() && r.options.Sink != nil {
-			if r.receiveFragments(source, c, reply.Fragments); source == r.wholeCopy.slot {
+			r.receiveFragments(source, c, reply.Fragments)
+			if source == r.wholeCopy.slot {
 				r.recordCopy(c, reply)
 			}
 		}
@@ -344,7 +348,8 @@ func (r *Read) recordDescription(source Slot, replicaState ReplicaState, reply *
 	if !hasVote || r.replied.Contains(source) {
 		r.recordReport(source, reply)
 	}
-	if r.sources.reported.Add(source); source >= SlotCount {
+	r.sources.reported.Add(source)
+	if source >= SlotCount {
 		return
 	}
 	c := r.addCandidate(&reply.State)

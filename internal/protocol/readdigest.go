@@ -56,14 +56,16 @@ func (r *Read) resolveDigests() {
 		d := r.digests.getReply(slot)
 		switch state := r.findDescribed(&d.digest); {
 		case state != nil:
-			if r.digests.unmatched.Remove(slot); s.byState[sourceUnasked].Contains(slot) {
+			r.digests.unmatched.Remove(slot)
+			if s.byState[sourceUnasked].Contains(slot) {
 				s.setState(1<<slot, sourcePending)
 			}
 			r.receiveReply(slot, tagFirst, &Reply{
 				Clock: d.clock, Epoch: d.epoch, Reclaimed: d.reclaimed, Held: d.held, State: *state, Confirmed: state.ID, IsVerified: true,
 			})
 		case s.isAwaited(slot, tagFirst) && s.byState[sourcePending]&^r.digests.allowed == 0:
-			if s.setState(1<<slot, sourceUnasked); mutation.IsDisabled("a slot whose digest matches no state is asked again") {
+			s.setState(1<<slot, sourceUnasked)
+			if mutation.IsDisabled("a slot whose digest matches no state is asked again") {
 				s.setState(1<<slot, sourceFailed)
 			}
 		}

@@ -30,7 +30,8 @@ func (r *Read) followEpoch(previous *[SlotCount]NodeID, replying Slot) Slot {
 		var moved SlotSet
 		if isListed && s.byState[sourceUnasked].Contains(former) && (slot == replying || s.reported.Contains(slot)) {
 			moved, r.reports[former], s.requestCounts[former] = 1<<former, r.reports[slot], 1
-			if s.setState(moved, sourceReady); slot == replying {
+			s.setState(moved, sourceReady)
+			if slot == replying {
 				s.setState(moved, sourcePending)
 				replying = former
 			}

@@ -52,7 +52,8 @@ func (r *Read) planRequests(targets []target) requestBatch {
 func (r *Read) buildBatch(t *target, sources SlotSet) requestBatch {
 	batch := requestBatch{target: t, sources: sources, fetch: Fetch{Mode: FetchTarget, Version: t.state.ID.Version.ID}}
 	if t.lacksBytes {
-		if batch.fetching = ^t.delivered; mutation.IsDisabled("a source sends a version once") {
+		batch.fetching = ^t.delivered
+		if mutation.IsDisabled("a source sends a version once") {
 			batch.fetching = AllSlots
 		}
 	}

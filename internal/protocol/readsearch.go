@@ -23,12 +23,14 @@ func (r *Read) planSearch(t *target, sources SlotSet, mayCommit bool) (_ plan, i
 		if s.reported.Contains(source) {
 			held = r.findHeld(source, t.candidate, true)
 		}
-		if need.offers[source] = held; (held == 0 || t.outdated.Contains(source)) && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
+		need.offers[source] = held
+		if (held == 0 || t.outdated.Contains(source)) && !t.delivered.Contains(source) && r.mayHoldUnlisted(source, t) {
 			// For a former holder, this bit stands for an unknown index.
 			need.offers[source].Add(source)
 		}
 		if sources.Contains(source) {
-			if obtainable |= held; held != 0 {
+			obtainable |= held
+			if held != 0 {
 				unverified.Add(source)
 			}
 		}
@@ -91,7 +93,8 @@ func (r *Read) planSearchStep(targets []target, best *plan) requestBatch {
 	followUps := s.getOutstanding() &^ s.byState[sourceOverdue] & (s.reported | ^AllSlots)
 	switch isAffordable := best.cost <= limit; {
 	case isAffordable && !r.isStalled(best):
-		if batch.sources &= s.getIdle(); s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
+		batch.sources &= s.getIdle()
+		if s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
 			batch.sources |= r.limitSources(s.byState[sourceUnasked]&^batch.sources, limit-best.cost)
 		}
 		return batch

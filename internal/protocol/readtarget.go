@@ -55,7 +55,8 @@ func (r *Read) planTarget(t *target) (p plan, isSufficient bool) {
 	}
 	mayCommit := r.mayCommit(t, sources)
 	if mayCommit {
-		if p, isSufficient = r.planCompletion(t, sources, 0, false); !isSufficient {
+		p, isSufficient = r.planCompletion(t, sources, 0, false)
+		if !isSufficient {
 			p, isSufficient = r.planCompletion(t, sources, 0, true)
 			p.risk = slotListRisk
 		}
@@ -94,8 +95,11 @@ func (r *Read) planCompletion(t *target, sources, promised SlotSet, trustsSlotLi
 		for source := range sources.All() {
 			if indexes := r.findHeld(source, t.candidate, trustsSlotList) &^ t.received; (inFlight & s.fetching).Contains(source) {
 				need.indexes |= indexes
-			} else if need.offers[source] = indexes; indexes != 0 {
-				p.spares.Add(source)
+			} else {
+				need.offers[source] = indexes
+				if indexes != 0 {
+					p.spares.Add(source)
+				}
 			}
 		}
 	}
@@ -115,7 +119,8 @@ func (r *Read) planCompletionStep(p *plan) requestBatch {
 	}
 	spares := p.spares &^ p.sources & s.byState[sourceReady]
 	if p.target.requested&s.byState[sourceLate] == 0 {
-		if spares &= AllSlots; p.cost == 0 {
+		spares &= AllSlots
+		if p.cost == 0 {
 			spares = 0
 		}
 	}

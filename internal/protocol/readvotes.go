@@ -47,7 +47,8 @@ func (r *Read) chooseVoteSlots(targets []target, completable *target, missingCou
 	}
 	// A slot with an unmatched digest is asked last, because another may describe its state.
 	healthy := cmp.Or(unasked&^r.Slow&^r.digests.unmatched, unasked&^r.Slow)
-	switch missingCount -= prompt.Count(); {
+	missingCount -= prompt.Count()
+	switch {
 	case s.requestCount == 0 && r.reliesOnCopy():
 		copySlot := SlotSet(1) << r.wholeCopy.slot
 		return copySlot | r.chooseSlots(unasked&^copySlot, missingCount-(copySlot&^r.NonVoters).Count())
@@ -84,7 +85,8 @@ func (r *Read) planVotes(targets []target, slots SlotSet) requestBatch {
 		needsBytes, isMixed = needsBytes || mayHideVersion || r.lacksBytes(c, &c.described), isMixed || mayHideVersion
 	}
 	if r.options.Sink != nil && needsBytes && !(r.options.Conditional && mutation.IsDisabled("later first requests of a conditional read fetch")) {
-		if batch.fetching = AllSlots; r.reliesOnCopy() && !isMixed {
+		batch.fetching = AllSlots
+		if r.reliesOnCopy() && !isMixed {
 			batch.fetching = 1 << r.wholeCopy.slot
 		}
 	}

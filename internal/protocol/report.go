@@ -15,7 +15,8 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	reply.ReplicaState = max(reply.ReplicaState, k.Abstention)
 	reply.Held = k.GetHeld(k.State.ID.Version.ID)
 	if k.Consensus != nil {
-		if k.reportConsensus(request, reply); request.NeedsWallClock && request.Kind <= RequestLand {
+		k.reportConsensus(request, reply)
+		if request.NeedsWallClock && request.Kind <= RequestLand {
 			k.reportReservation(reply)
 		}
 		k.reportWriteWatermark(request, reply)

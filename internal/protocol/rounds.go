@@ -54,14 +54,16 @@ func (b *broadcast) sendTo(slots SlotSet) {
 // receiveReply is applyReplyEpoch that repeats a request which the server's clock has refused.
 func (b *broadcast) receiveReply(slot Slot, reply *Reply) (replicaState ReplicaState, usable bool) {
 	b.pending.Remove(slot)
-	if replicaState, usable = b.applyReplyEpoch(slot, reply); b.claimResend(slot, reply) {
+	replicaState, usable = b.applyReplyEpoch(slot, reply)
+	if b.claimResend(slot, reply) {
 		b.sendTo(1 << slot)
 	}
 	return replicaState, usable
 }
 
 func (b *broadcast) receiveError(slot Slot) {
-	if b.pending.Remove(slot); b.claimReconnect(slot) {
+	b.pending.Remove(slot)
+	if b.claimReconnect(slot) {
 		b.Slow.Add(slot)
 		b.sendTo(1 << slot)
 	}
@@ -243,7 +245,8 @@ func (s *fragmentQuery) Start() {
 
 func (s *fragmentQuery) HandleReply(slot Slot, _ Tag, reply *Reply) {
 	if replicaState, usable := s.receiveReply(slot, reply); usable {
-		if s.replied.Add(slot); s.state == nil && reply.State.ID.Version == s.version && reply.State.Marker != nil {
+		s.replied.Add(slot)
+		if s.state == nil && reply.State.ID.Version == s.version && reply.State.Marker != nil {
 			s.state = new(reply.State)
 		}
 		if reply.IsVerified {

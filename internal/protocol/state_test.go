@@ -75,7 +75,8 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 		var lands, commits []Mutation
 		var newest State
 		for _, state := range rapid.SliceOfN(stateGenerator, 1, 6).Draw(t, "states") {
-			if newest.Merge(&state); state.IsLive() {
+			newest.Merge(&state)
+			if state.IsLive() {
 				lands = append(lands, Mutation{Kind: MutationLand, Fragment: Fragment{Version: state.ID.Version.ID}})
 			}
 			commits = append(commits, Mutation{Kind: MutationCommit, State: state, Confirmed: state.ID})
@@ -85,7 +86,8 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 		var inherited [TimestampCount]MetadataTimestamp
 		for _, mutation := range append(lands, rapid.Permutation(append(commits, commits...)).Draw(t, "order")...) {
 			replaced := k.State
-			if k.Apply(&mutation, nil); k.State.Marker == tombstone && replaced.IsLive() {
+			k.Apply(&mutation, nil)
+			if k.State.Marker == tombstone && replaced.IsLive() {
 				for _, register := range []Register{RegisterHeaders, RegisterStoredTime} {
 					if timestamp := replaced.ID.Metadata[register]; timestamp.metadataNanos > newest.ID.Version.Timestamp.dataNanos {
 						inherited[register] = timestamp

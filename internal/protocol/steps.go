@@ -131,7 +131,8 @@ func (s *stepRunner) HandleReply(slot Slot, tag Tag, reply *Reply) {
 		}
 	default:
 		tag, isAwaited = s.resolveTag(tag)
-		if w.applyReplyEpoch(slot, reply); !s.isLanding {
+		w.applyReplyEpoch(slot, reply)
+		if !s.isLanding {
 			w.reroute()
 		} else if w.changed != 0 {
 			w.followReroute()

@@ -56,7 +56,8 @@ func (u *UnlistedFragments) Remove(f *Fragment) {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if delete(u.since, f.getLandingID()); len(u.since) == 0 {
+	delete(u.since, f.getLandingID())
+	if len(u.since) == 0 {
 		u.since = nil
 	}
 }

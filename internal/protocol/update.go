@@ -110,7 +110,8 @@ func (u *Update) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	case u.committing:
 		wasDone := u.done
 		u.observeCommitReply(slot, tag, reply)
-		if u.handleCommitReply(slot, tag, reply); !wasDone {
+		u.handleCommitReply(slot, tag, reply)
+		if !wasDone {
 			u.closedHolders = u.closed & u.holders
 		}
 	case tag == tagQuery:
@@ -159,7 +160,8 @@ func (u *Update) advanceResolve() {
 	case !u.read.result.IsLive():
 		u.end(ErrNotFound)
 	default:
-		if u.Route, u.replaced, u.answered = u.read.Route, u.read.replaced, u.read.replied; !u.hasTime() {
+		u.Route, u.replaced, u.answered = u.read.Route, u.read.replaced, u.read.replied
+		if !u.hasTime() {
 			u.sendQueries(AllSlots &^ (u.sampled & u.answered))
 		} else if !u.mayStartCommit() {
 			u.sendQueries(AllSlots &^ u.answered)

@@ -70,7 +70,8 @@ func (k *KeyState) SelectUnverified(fragments []Fragment, request *Request, repl
 	selected := fragments
 	for i := range k.Fragments {
 		if f := &k.Fragments[i]; !k.isConfirmed(f) && !f.isRecent(reply.Clock) {
-			if remainingBytes -= f.Size; remainingBytes < 0 || isCountBounded && len(selected)-len(fragments) == maxUnrequestedVerifyCount {
+			remainingBytes -= f.Size
+			if remainingBytes < 0 || isCountBounded && len(selected)-len(fragments) == maxUnrequestedVerifyCount {
 				return fragments
 			}
 			selected = append(selected, *f)

@@ -163,7 +163,8 @@ func (s *clockQuery) HandleError(slot Slot, _ Tag) {
 }
 
 func (s *clockQuery) HandleTimer(timer Timer) {
-	if s.receiveTimer(timer); timer == TimerDeadline {
+	s.receiveTimer(timer)
+	if timer == TimerDeadline {
 		s.finish(ErrDeadline)
 	} else {
 		s.advance()

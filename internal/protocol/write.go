@@ -148,7 +148,8 @@ func (w *Write) HandleReply(slot Slot, tag Tag, reply *Reply) {
 	if tag >= tagLand {
 		w.recordLandReply(slot, Slot(tag-tagLand), replicaState, usable, reply)
 	} else if tag == w.getRoundTag() {
-		if w.recordCommitReply(slot, replicaState, usable, reply); usable {
+		w.recordCommitReply(slot, replicaState, usable, reply)
+		if usable {
 			w.Slow.Remove(slot)
 			w.resendLostFragments(slot, reply)
 		}
@@ -171,7 +172,8 @@ func (w *Write) followReroute() {
 		}
 		w.sent[slot], w.outstanding[slot], w.landed[slot], w.resent[slot] = 0, 0, 0, 0
 		// The new server lacks the earlier pieces of a large object.
-		if w.failed.Add(slot); w.options.Placements == nil {
+		w.failed.Add(slot)
+		if w.options.Placements == nil {
 			w.failed.Remove(slot)
 			w.sendFragment(slot, slot)
 		}
@@ -186,7 +188,8 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 	w.outstanding[slot].Remove(index)
 	switch {
 	case usable && replicaState != ReplicaJoining:
-		if w.unreclaimed.Remove(slot); w.options.Position != nil && reply.Reclaimed.Compare(w.options.Position.Timestamp) < 0 {
+		w.unreclaimed.Remove(slot)
+		if w.options.Position != nil && reply.Reclaimed.Compare(w.options.Position.Timestamp) < 0 {
 			w.unreclaimed.Add(slot)
 		}
 		w.recordVote(slot, replicaState, reply)
@@ -203,7 +206,8 @@ func (w *Write) recordLandReply(slot, index Slot, replicaState ReplicaState, usa
 	case w.claimResend(slot, reply):
 		w.sendFragment(slot, index)
 	default:
-		if w.failed.Add(slot); reply.Status == StatusNoSpace {
+		w.failed.Add(slot)
+		if reply.Status == StatusNoSpace {
 			w.full.Add(slot)
 		} else if reply.Status == StatusOverloaded {
 			w.overloaded.Add(slot)
@@ -256,7 +260,8 @@ func (w *Write) HandleError(slot Slot, tag Tag) {
 
 // recordLandError gives each fragment one resend, as claimReconnect does for a slot, since they fail together.
 func (w *Write) recordLandError(slot, index Slot) {
-	if w.outstanding[slot].Remove(index); w.resent[slot].Contains(index) || mutation.IsDisabled("fragment is resent after a lost connection") {
+	w.outstanding[slot].Remove(index)
+	if w.resent[slot].Contains(index) || mutation.IsDisabled("fragment is resent after a lost connection") {
 		w.failed.Add(slot)
 	} else {
 		w.resent[slot].Add(index)

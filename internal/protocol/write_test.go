@@ -48,7 +48,8 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 			}
 			index := random.IntN(len(queue))
 			land := queue[index]
-			if queue = slices.Delete(queue, index, index+1); failing.Contains(land.slot) {
+			queue = slices.Delete(queue, index, index+1)
+			if failing.Contains(land.slot) {
 				write.HandleError(land.slot, land.tag)
 			} else {
 				write.HandleReply(land.slot, land.tag, &Reply{Clock: Instant{Boot: 1}, WallNanos: 1})

@@ -72,7 +72,8 @@ func (l *operationLimiter) release(permit operationPermit) {
 
 // acquireCapacity must be followed by Release if it succeeds.
 func (l *operationLimiter) acquireCapacity(request admission.Request) error {
-	if l.startAdjustments(); l.Acquire(request) != nil {
+	l.startAdjustments()
+	if l.Acquire(request) != nil {
 		return l.refuseOperation()
 	}
 	return nil

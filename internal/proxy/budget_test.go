@@ -166,7 +166,8 @@ func testUnreadInlineResponsesHoldBoundedMemory(t *testing.T) {
 		for index := range slowClientCount {
 			result, err := p.Get(object.GetRequest{Key: "b/tile"})
 			require.NoError(t, err)
-			if results, heldLength = append(results, result), heldLength+len(result.Bytes.GetBytes()); result.Body != nil {
+			results, heldLength = append(results, result), heldLength+len(result.Bytes.GetBytes())
+			if result.Body != nil {
 				var actual bytes.Buffer
 				require.NoError(t, result.Body.WriteRange(&actual, int64(index*1000), 50_000))
 				require.True(t, bytes.Equal(tile[index*1000:][:50_000], actual.Bytes()))

@@ -112,7 +112,8 @@ func (c *cache) loadEntry(key string, memory *cacheEntry) (entry *cacheEntry) {
 		if now-state.validated > c.expiry {
 			return
 		}
-		if entry = memory; entry == nil || !transfer.IsInline(&protocol.Marker{Size: state.size, Parts: shard.slots[index].parts}) {
+		entry = memory
+		if entry == nil || !transfer.IsInline(&protocol.Marker{Size: state.size, Parts: shard.slots[index].parts}) {
 			entry = new(cacheEntry)
 		}
 		entry.cache, entry.key = c, key

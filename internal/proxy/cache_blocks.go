@@ -69,7 +69,8 @@ func (p *blockPool) appendBytes(destination []byte, chain blockChain, start, end
 // prefetchBytes prefetches chain up to end.
 func (p *blockPool) prefetchBytes(chain blockChain, end int32) {
 	for index := chain.first; end > 0; index, end = p.next[index], end-cacheBlockBytes {
-		if prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(p.getBlock(index)))), uintptr(min(end, cacheBlockBytes))); end <= cacheBlockBytes {
+		prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(p.getBlock(index)))), uintptr(min(end, cacheBlockBytes)))
+		if end <= cacheBlockBytes {
 			return
 		}
 	}

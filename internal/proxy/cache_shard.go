@@ -83,7 +83,8 @@ func (s *cacheShard) findIndex(hash uint64, key string) int32 {
 		return 0
 	}
 	s.blocks.prefetchBytes(s.slots[index].chain, s.slots[index].textEnd)
-	if s.scratch = s.blocks.appendBytes(s.scratch[:0], s.slots[index].chain, 0, s.slots[index].keyEnd); string(s.scratch) != key {
+	s.scratch = s.blocks.appendBytes(s.scratch[:0], s.slots[index].chain, 0, s.slots[index].keyEnd)
+	if string(s.scratch) != key {
 		return 0
 	}
 	return index
@@ -94,7 +95,8 @@ func (s *cacheShard) findLink(hash uint64) *int32 {
 	// The low bits of hash have selected the shard.
 	link := &s.buckets[hash>>32&uint64(len(s.buckets)-1)]
 	for ; *link != 0; link = &s.slots[*link].nextInBucket {
-		if prefetch.LoadValue(&s.states[*link]); s.slots[*link].hash == hash {
+		prefetch.LoadValue(&s.states[*link])
+		if s.slots[*link].hash == hash {
 			break
 		}
 	}
@@ -113,7 +115,8 @@ func (s *cacheShard) addSlot(hash uint64, key string, state *protocol.State, byt
 	if s.slots == nil {
 		s.slots, s.states = make([]cacheSlot, 1), make([]cachedState, 1)
 	}
-	if s.entryCount++; 2*int(s.entryCount) > len(s.buckets) {
+	s.entryCount++
+	if 2*int(s.entryCount) > len(s.buckets) {
 		s.growBuckets()
 	}
 	if s.firstFree == 0 {
@@ -178,7 +181,8 @@ func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, n
 			data = binary.LittleEndian.AppendUint64(data, ancestor)
 		}
 	}
-	if slot.keyEnd, slot.textEnd = int32(len(key)), int32(len(data)); slot.textEnd <= slot.bytesStart && newBytes == nil {
+	slot.keyEnd, slot.textEnd = int32(len(key)), int32(len(data))
+	if slot.textEnd <= slot.bytesStart && newBytes == nil {
 		s.blocks.overwritePrefix(slot.chain, data)
 		return
 	}

@@ -149,7 +149,8 @@ func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 		number := random.IntN(4000)
 		key := strings.Repeat("k", number%1100) + strconv.Itoa(number)
 		state, isCached := states[key]
-		if require.Equal(t, isCached, checkKey(key)); isCached && step%2 == 0 {
+		require.Equal(t, isCached, checkKey(key))
+		if isCached && step%2 == 0 {
 			state.ID.Metadata[protocol.RegisterTags], state.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(step, 1), strings.Repeat("t", random.IntN(1500))
 			c.validate(key, c.find(key), &state)
 		} else {

@@ -119,7 +119,8 @@ func testReadsAvoidASlowDiskUntilProbesFindItRecovered(t *testing.T) {
 			cluster.GetHolder(layerKey, 0).Faults.SetSettings(fault.Settings{DiskLatencyMilliseconds: latency})
 			require.Eventually(t, func() bool {
 				result, err := p.Get(object.GetRequest{Key: layerKey})
-				if assert.NoError(t, err); result.Body != nil {
+				assert.NoError(t, err)
+				if result.Body != nil {
 					assert.NoError(t, result.Body.WriteRange(io.Discard, 0, result.Size))
 				}
 				result.Close()

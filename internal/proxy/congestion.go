@@ -58,8 +58,11 @@ func (c *limitController) adjustCapacity(sample *loadSample) {
 	}
 	if sample.replyLatency <= 2*c.baseLatency+target || !sample.hasBacklog() {
 		c.capacity, c.delayedDuration = c.capacity+c.capacity/8, 0
-	} else if c.delayedDuration += adjustmentInterval; c.delayedDuration > congestionDuration || c.capacity < maxCapacity {
-		c.capacity = min(c.capacity, sample.used) * 3 / 4
+	} else {
+		c.delayedDuration += adjustmentInterval
+		if c.delayedDuration > congestionDuration || c.capacity < maxCapacity {
+			c.capacity = min(c.capacity, sample.used) * 3 / 4
+		}
 	}
 	c.capacity = min(max(c.capacity, saturatedCapacity), maxCapacity)
 }

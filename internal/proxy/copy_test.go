@@ -90,7 +90,8 @@ func testUncachedAndMissingTilesTakeFiveRequests(t *testing.T) {
 	for _, size := range []int{0, 1, 9, 2049, protocol.MaxCopySize, protocol.MaxCopySize + 1} {
 		key := fmt.Sprint("b/", size)
 		body := f.putObject(key, size)
-		if f.waitForCopy(key, size <= protocol.MaxCopySize); size <= protocol.MaxCopySize {
+		f.waitForCopy(key, size <= protocol.MaxCopySize)
+		if size <= protocol.MaxCopySize {
 			f.waitForRequestCount(key, protocol.VoteQuorum)
 		}
 		checkContent(t, f.Proxy, key, body, func(int) {})

@@ -32,7 +32,8 @@ func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.C
 	defer p.conditionalQueue.enter(key)()
 	run := new(coordinator.Run)
 	options := protocol.WriteOptions{Version: generateVersionID(), Origin: p.getOrigin(client), Condition: converted}
-	if err = run.Execute(protocol.NewConditionalChange(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), options)); err == nil {
+	err = run.Execute(protocol.NewConditionalChange(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), options))
+	if err == nil {
 		p.cache.remove(key)
 	}
 	return classifyError(err)

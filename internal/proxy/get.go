@@ -139,7 +139,8 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		}
 	}
 	if err == nil {
-		if result.Info = buildInfo(state); marker != nil {
+		result.Info = buildInfo(state)
+		if marker != nil {
 			*marker = *state.Marker
 		}
 		if !request.MetadataOnly && call.isBodyRequired(state) {
@@ -217,7 +218,8 @@ func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *o
 	key, state := request.Key, call.read.Result()
 	if call.hasCachedBytes(state) {
 		p.metrics.cacheHits.Inc()
-		if result.Bytes, call.cachedBytes = call.cachedBytes, nil; call.cachedRange != nil {
+		result.Bytes, call.cachedBytes = call.cachedBytes, nil
+		if call.cachedRange != nil {
 			result.Body, call.cachedRange = call.cachedRange, nil
 		}
 		return nil

@@ -84,7 +84,8 @@ func (p *Proxy) writeVersion(
 	call.isExecuted, call.isAccepted, call.isCompletion = false, false, completeOptions != nil
 	defer func() {
 		call.findLanded = nil
-		if call.encoder.Close(); call.isExecuted {
+		call.encoder.Close()
+		if call.isExecuted {
 			call.run.Release()
 		} else {
 			call.Recycle()
@@ -125,7 +126,8 @@ func (p *Proxy) attemptWrite(
 	// An upload takes its share of the operations only now, because its client may have been slow.
 	if err == nil && transfer.IsInline(marker) {
 		permit := p.buildWriteRequest(request.Key)
-		if err = p.operations.acquireCapacity(permit); err == nil {
+		err = p.operations.acquireCapacity(permit)
+		if err == nil {
 			defer p.operations.Release(permit)
 		}
 	}
@@ -176,7 +178,8 @@ type slotNodes = [protocol.SlotCount]*coordinator.Node
 // No server acknowledges a fragment that can be committed before Finish accepts the body.
 func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options *protocol.WriteOptions) (pieceNodes *slotNodes, err error) {
 	encoder := &call.encoder
-	if err = encoder.EncodePiece(); err == nil && encoder.HasMore() {
+	err = encoder.EncodePiece()
+	if err == nil && encoder.HasMore() {
 		options.Placements = new(protocol.Placements)
 		if pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version, request.Client); err != nil {
 			call.findLanded = encoder.TruncateFragments

@@ -75,7 +75,8 @@ func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
 					}()
 					outcomes <- sharer.shareChange("key", nil, func(object.Client) error {
 						started <- index
-						if <-release; expected == errRoundPanicked {
+						<-release
+						if expected == errRoundPanicked {
 							panic("injected")
 						}
 						return expected

@@ -39,7 +39,8 @@ type stagedMessage struct {
 }
 
 func (l *messageList) clearMessages() {
-	if clear(l.messages); cap(l.data) > maxRetainedSize {
+	clear(l.messages)
+	if cap(l.data) > maxRetainedSize {
 		buffer.Put(l.data)
 		l.data = nil
 	}

@@ -67,7 +67,8 @@ func TestBatchedCallsReceiveTheirOwnReplies(t *testing.T) {
 func TestNotifyDoesNotOvertakeAFlushedBatch(t *testing.T) {
 	received := make(chan string, 4)
 	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, payload []byte) {
-		if call.Reply(nil); call.IsOneWay() {
+		call.Reply(nil)
+		if call.IsOneWay() {
 			received <- string(payload)
 		}
 	}))

@@ -222,7 +222,8 @@ func (c *Client) planDialLocked(connection *clientConnection) func() error {
 		err := connection.connectSocket()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if close(dial.done); c.dials[key] == dial {
+		close(dial.done)
+		if c.dials[key] == dial {
 			delete(c.dials, key)
 		}
 		return err

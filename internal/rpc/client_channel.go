@@ -95,8 +95,10 @@ func (c *clientChannel) appendMessageLocked(draft pendingFrame, receiver Receive
 	connection.lastUseTick = connection.tick
 	kind, callID := kindNotification, uint64(0)
 	if receiver != nil {
-		if c.callCount++; c.callCount == 1 {
-			if c.waitingSince = readClock(); connection.calls.countCalls() == 0 {
+		c.callCount++
+		if c.callCount == 1 {
+			c.waitingSince = readClock()
+			if connection.calls.countCalls() == 0 {
 				connection.restartSilenceLocked(c.waitingSince)
 			}
 		}
@@ -218,7 +220,8 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 	connection.hostID, connection.routes = server.HostID, server.routes
 	connection.mutex.Lock()
 	connection.attachSocketLocked(socket, &c.flushers)
-	if connection.dialed.bindRouteLocked(dialed); connection.dialed.blocker.shouldDropOutbound() {
+	connection.dialed.bindRouteLocked(dialed)
+	if connection.dialed.blocker.shouldDropOutbound() {
 		connection.discardFramesLocked()
 		connection.queuedSize.Store(0)
 		connection.chargeQueueLocked()

@@ -57,7 +57,8 @@ func (f *flusher) deferLinkLocked(l *link) {
 	if f.deferTime != 0 && f.deferTime <= dueTime {
 		return
 	}
-	if f.deferTime = dueTime; f.deferTimer == nil {
+	f.deferTime = dueTime
+	if f.deferTimer == nil {
 		f.deferTimer = time.AfterFunc(dueTime-readClock(), f.scheduleDeferredLinks)
 	} else {
 		f.deferTimer.Reset(dueTime - readClock())
@@ -72,7 +73,8 @@ func (f *flusher) scheduleDeferredLinks() {
 	now := readClock()
 	for _, l := range links {
 		l.mutex.Lock()
-		if l.isDeferred = false; l.dueTime != 0 && l.dueTime <= now {
+		l.isDeferred = false
+		if l.dueTime != 0 && l.dueTime <= now {
 			l.dueTime = 0
 			l.scheduleFlushAndUnlock()
 			continue

@@ -86,7 +86,8 @@ type pendingFrame struct {
 // appendDraft appends an unwritten header and the payload of encoder, which may be nil.
 func appendDraft(destination []byte, encoder Encoder) ([]byte, error) {
 	payloadOffset := len(destination) + headerSize
-	if destination = append(destination, make([]byte, headerSize)...); encoder != nil {
+	destination = append(destination, make([]byte, headerSize)...)
+	if encoder != nil {
 		destination = encoder.AppendTo(destination)
 	}
 	if size := len(destination) - payloadOffset; size > MaxMessageSize {
@@ -116,7 +117,8 @@ func writeHeader(frameData []byte, kind frameKind, callID uint64) {
 
 // finishFrame returns the complete frame, as a group of its own.
 func (d pendingFrame) finishFrame(kind frameKind, callID uint64) []byte {
-	if writeHeader(d.data, kind, callID); len(d.data) < minAttachSize {
+	writeHeader(d.data, kind, callID)
+	if len(d.data) < minAttachSize {
 		finishGroup(d.data, 0)
 	} else {
 		binary.LittleEndian.PutUint32(d.data[checksumOffset:], crc32.Update(d.payloadChecksum, castagnoliTable, d.data[:checksumOffset]))
@@ -153,7 +155,8 @@ func verifyGroup(data []byte) (size int, err error) {
 	}
 	lastOffset := 0
 	if data[kindOffset]&groupFlag != 0 {
-		if lastOffset = int(binary.LittleEndian.Uint32(data[checksumOffset:])); lastOffset < getFrameSize(data) || lastOffset > MaxMessageSize {
+		lastOffset = int(binary.LittleEndian.Uint32(data[checksumOffset:]))
+		if lastOffset < getFrameSize(data) || lastOffset > MaxMessageSize {
 			return 0, fmt.Errorf("%w: invalid frame group with last_offset=%d first_size=%d", ErrProtocol, lastOffset, getFrameSize(data))
 		}
 		if len(data) < lastOffset+headerSize {
@@ -164,7 +167,8 @@ func verifyGroup(data []byte) (size int, err error) {
 	if err := checkHeader(last, headerSize+MaxMessageSize); err != nil {
 		return 0, err
 	}
-	if size = lastOffset + getFrameSize(last); size > len(data) {
+	size = lastOffset + getFrameSize(last)
+	if size > len(data) {
 		return size, nil
 	}
 	if actual, expected := computeChecksum(data[:size], lastOffset), binary.LittleEndian.Uint32(last[checksumOffset:]); actual != expected {

@@ -76,7 +76,8 @@ func reencodeStream(t *testing.T, stream []byte, readSize int) (reencoded []byte
 	for err == nil {
 		var next frame
 		var ok bool
-		if next, ok, err = reader.takeFrame(); ok {
+		next, ok, err = reader.takeFrame()
+		if ok {
 			reencoded = append(reencoded, encodeTestFrame(t, next.kind, next.callID, next.payload)...)
 		} else if err == nil {
 			err = reader.fillBuffer(func(destination []byte) (int, error) {

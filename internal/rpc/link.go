@@ -88,7 +88,8 @@ func (l *link) initializeLink(lane Lane, writeTimeout time.Duration) {
 
 // attachSocketLocked ends the handshake. The caller must flush what has been queued during it.
 func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
-	if l.socket = socket; !l.isClosed {
+	l.socket = socket
+	if !l.isClosed {
 		l.flusher = flushers.assignFlusher(l.lane)
 		if socket.isInMemory() {
 			l.flusher.pacer.usesRuntimeTimer.Store(true)

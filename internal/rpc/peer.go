@@ -107,7 +107,8 @@ func (p *Peer) sendMessage(lane Lane, encoder Encoder, expectedSize int, receive
 	err = channel.enqueueMessage(draft, receiver, token)
 	for err == errIdle || err == errMerged {
 		// The connection was closed after getChannel returned.
-		if channel, err = p.getChannel(lane); err == nil {
+		channel, err = p.getChannel(lane)
+		if err == nil {
 			err = channel.enqueueMessage(draft, receiver, token)
 		}
 	}

@@ -29,7 +29,8 @@ type frameReader struct {
 func (r *frameReader) takeFrame() (next frame, ok bool, err error) {
 	data := r.data[r.offset:]
 	if r.verifiedSize == 0 {
-		if r.nextGroupSize, err = verifyGroup(data); err != nil || r.nextGroupSize > len(data) {
+		r.nextGroupSize, err = verifyGroup(data)
+		if err != nil || r.nextGroupSize > len(data) {
 			return frame{}, false, err
 		}
 		r.verifiedSize = r.nextGroupSize

@@ -58,7 +58,8 @@ func (c *serverConnection) handleBufferedRequests() error {
 			}
 		}
 		clear(c.requests)
-		if c.requests = c.requests[:0]; frameErr != nil || !isFull {
+		c.requests = c.requests[:0]
+		if frameErr != nil || !isFull {
 			return frameErr
 		}
 	}

@@ -252,7 +252,8 @@ func (c *callChain) AppendTo(destination []byte) []byte { return append(destinat
 
 func (c *callChain) Receive(remainingCount uint32, _ []byte, err error) {
 	if err == nil && remainingCount > 0 {
-		if err = c.peer.Call(LaneInteractive, c, c, remainingCount-1); err == nil {
+		err = c.peer.Call(LaneInteractive, c, c, remainingCount-1)
+		if err == nil {
 			return
 		}
 	}

@@ -26,7 +26,8 @@ type stripeLoad struct {
 
 // recordReplies returns the change of the stripe depth that is due: -1, 0 or 1.
 func (l *stripeLoad) recordReplies(replyCount, maxRate int, now time.Duration) (depthChange int) {
-	if l.replyCount += replyCount; l.replyCount*int(time.Second/stripeWindow) >= maxRate {
+	l.replyCount += replyCount
+	if l.replyCount*int(time.Second/stripeWindow) >= maxRate {
 		rate := float64(l.replyCount) / (now - l.windowStartTime).Seconds()
 		l.replyCount, l.windowStartTime = 0, now
 		if rate*mergeRateDivisor > float64(maxRate) {

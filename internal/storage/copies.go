@@ -75,7 +75,8 @@ func (s *Server) discardExcessCopies(ctx context.Context, cursor *copyCursor, li
 		partition := cursor.partition
 		view := s.GetPartition(partition)
 		page, err := s.store.ScanPartition(partition, engine.FilterAll, cursor.position, discardPageLength)
-		if cursor.position = page.Next; !page.HasMore {
+		cursor.position = page.Next
+		if !page.HasMore {
 			*cursor, remaining = copyCursor{partition: (partition + 1) % protocol.PartitionID(len(s.partitions.views))}, remaining-1
 		}
 		if err == nil && view != nil && view.IsHolder {
@@ -107,7 +108,8 @@ func (s *Server) discardCopies(partition protocol.PartitionID, epoch protocol.Ep
 		}
 		land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: f.Version, Index: f.Index, Landed: s.Now()}}
 		upload := protocol.Upload{Data: protocol.ExtractFragment(data, f.Index), ReplacesCopy: true}
-		if err = s.SubmitInEpoch(partition, epoch, func() error { return s.store.Submit(record.Key, partition, &land, &upload, outcomes) }); err == nil {
+		err = s.SubmitInEpoch(partition, epoch, func() error { return s.store.Submit(record.Key, partition, &land, &upload, outcomes) })
+		if err == nil {
 			pendingCount++
 		}
 	}

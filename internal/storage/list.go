@@ -93,7 +93,8 @@ func (c *scan) collectEntries(keys *engine.KeyIterator) {
 		if isAdded, isFinal := c.addEntry(keys, key); isAdded {
 			remainingCount--
 			if prefix, isFolded := c.request.FindCommonPrefix(key); isFolded && isFinal {
-				if next = protocol.GetPrefixEnd(prefix); next == "" {
+				next = protocol.GetPrefixEnd(prefix)
+				if next == "" {
 					return
 				}
 			}
@@ -111,7 +112,8 @@ func (c *scan) collectEntries(keys *engine.KeyIterator) {
 // countStep renews the processor's permit before a scan from memory could outlast it.
 func (c *scan) countStep() {
 	const stepsPerPermit = 128
-	if c.stepCount++; c.stepCount%stepsPerPermit == 0 {
+	c.stepCount++
+	if c.stepCount%stepsPerPermit == 0 {
 		c.processor.Release()
 		c.processor.Acquire()
 	}
@@ -138,7 +140,8 @@ func (c *scan) isFull() bool {
 func (c *scan) addExampleKeys(keys *engine.KeyIterator, end protocol.Bound) bool {
 	for examples := &c.request.ExampleKeys; len(*examples) > 0 && end.Includes((*examples)[0]); *examples = (*examples)[1:] {
 		if key := (*examples)[0]; key >= c.request.Start && key > c.lastKey {
-			if c.addEntry(keys, key); c.isFull() {
+			c.addEntry(keys, key)
+			if c.isFull() {
 				c.reply.End = protocol.GetKeyEnd(key)
 				return false
 			}

@@ -192,7 +192,8 @@ func (e *exchange) reportDigest() bool {
 	if !isFound {
 		return false
 	}
-	if e.beginReport(); !digest.Report(&e.request, index, &e.reply) {
+	e.beginReport()
+	if !digest.Report(&e.request, index, &e.reply) {
 		return false
 	}
 	e.endReport()

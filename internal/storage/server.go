@@ -69,7 +69,8 @@ const laneCount = rpc.LaneRepair + 1
 func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
 	s.logger = cmp.Or(config.Store.Logger, slog.Default())
-	if s.getWallTime = config.GetWallTime; s.getWallTime == nil {
+	s.getWallTime = config.GetWallTime
+	if s.getWallTime == nil {
 		s.getWallTime = config.Faults.Now
 	}
 	config.Store.Boot, config.Store.PartitionCount = s.boot, config.PartitionCount

@@ -47,7 +47,8 @@ type verificationTable struct {
 func (e *exchange) awaitVerifications() (isDone bool) {
 	for {
 		if v := e.verification; v != nil {
-			if e.verification = nil; v.isShed {
+			e.verification = nil
+			if v.isShed {
 				e.reply.IsVerified, e.unverified = false, e.unverified[:0]
 			} else if v.err != nil {
 				e.omitUnverified(&v.fragment, v.err)
@@ -59,7 +60,8 @@ func (e *exchange) awaitVerifications() (isDone bool) {
 		}
 		fragment := e.unverified[index]
 		e.unverified = slices.Delete(e.unverified, index, index+1)
-		if e.detach(); e.joinVerification(fragment) {
+		e.detach()
+		if e.joinVerification(fragment) {
 			return false
 		}
 	}
@@ -75,7 +77,8 @@ func (e *exchange) joinVerification(fragment protocol.Fragment) (isWaiting bool)
 		v = &verification{server: s, id: id, fragment: fragment}
 		s.verifications.entries[id] = v
 	}
-	switch e.verification = v; {
+	e.verification = v
+	switch {
 	case v.isFinished:
 	case len(v.waiters) == maxVerificationWaiters:
 		e.verification = &verification{isShed: true}

@@ -103,7 +103,8 @@ func (p *workerPool) dispatchAndUnlock() {
 		}
 		p.admitted <- t
 		p.runningCounts[t.priority]++
-		if p.runningCount++; p.workerCount < p.runningCount {
+		p.runningCount++
+		if p.workerCount < p.runningCount {
 			p.workerCount++
 			p.workers.Go(p.runTasks)
 		}

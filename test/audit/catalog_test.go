@@ -108,7 +108,8 @@ func TestNoWriteToADeletedBucketIsAcknowledged(t *testing.T) {
 			_, err := c.clients[0].S3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: aws.String(bucketName)})
 			require.NoError(t, err)
 			maxDelay := max(testCase.maxDelay, 2*time.Since(started))
-			if time.Sleep(healDelay); testCase.isCut {
+			time.Sleep(healDelay)
+			if testCase.isCut {
 				cut()
 			}
 			outcomeCounts := map[string]int{}

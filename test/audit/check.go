@@ -122,7 +122,8 @@ func Check(history *History) Result {
 		if r.Kind == KindWrite && r.isSuccess() && slices.ContainsFunc(c.uploads[r.Content], (*Request).isSuccessfulAbort) {
 			c.report(RuleStatus, r, "the upload was both completed and aborted")
 		}
-		if c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests); r.BackendRequests > MaxBackendRequests {
+		c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests)
+		if r.BackendRequests > MaxBackendRequests {
 			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
 		}
 	}
@@ -245,7 +246,8 @@ func (c *checker) checkDates(r *Request) {
 	if validated == (Validator{}) {
 		return
 	}
-	if c.ValidatedDateCount++; validated.ETag != r.ETag {
+	c.ValidatedDateCount++
+	if validated.ETag != r.ETag {
 		c.report(RuleDate, r, "the date %v belongs to ETag %s", validated.Date, validated.ETag)
 	}
 }

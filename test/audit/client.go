@@ -157,7 +157,8 @@ func (c *Client) UpdateChecksum(key string) *Request {
 }
 
 func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
-	if input.Bucket, input.Key = &c.Bucket, &r.Key; r.Value != "" {
+	input.Bucket, input.Key = &c.Bucket, &r.Key
+	if r.Value != "" {
 		input.MetadataDirective, input.Metadata = types.MetadataDirectiveReplace, r.formatMetadata()
 	}
 	return c.record(r, func(ctx context.Context) error {

@@ -173,7 +173,8 @@ func invertBytes(path string, random *rand.Rand) error {
 	defer file.Close()
 	for offset, data := int64(0), []byte{0}; err == nil; {
 		offset += 1 + random.Int64N(2*meanDistance)
-		if _, err = file.ReadAt(data, offset); err == nil {
+		_, err = file.ReadAt(data, offset)
+		if err == nil {
 			_, err = file.WriteAt([]byte{^data[0]}, offset)
 		}
 	}

@@ -119,7 +119,8 @@ func (e *expiryRace) raceOneKey(name string, wait func(key string)) {
 	r := exemptions[name](e.pickClient(), put)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.statusCounts[fmt.Sprint(name, " ", r.Status)]++; r.isSuccess() {
+	e.statusCounts[fmt.Sprint(name, " ", r.Status)]++
+	if r.isSuccess() {
 		e.exempted[r.Key] = r
 	} else if r.isRefused() {
 		e.mayRemain[r.Key] = true

@@ -139,7 +139,8 @@ func TestCompletionThatIsRetriedAfterACrashUndoesNothing(t *testing.T) {
 			go func() { first <- c.clients[crashingProxy].CompleteUpload(upload) }()
 			for !c.clients[0].HeadObject(key).isSuccess() && len(first) == 0 {
 			}
-			if c.crashProxy(crashingProxy); (<-first).isRefused() {
+			c.crashProxy(crashingProxy)
+			if (<-first).isRefused() {
 				interruptedCount++
 			}
 			c.changeKey(index, key)
@@ -160,7 +161,8 @@ func TestExactlyOneOfCompletionAndAbortSucceeds(t *testing.T) {
 			go func() { completion <- c.clients[2].CompleteUpload(upload) }()
 			time.Sleep(rand.N(2 * time.Since(started)))
 			isAborted := c.clients[0].AbortUpload(upload).isSuccess()
-			if require.NotEqual(t, isAborted, (<-completion).isSuccess()); !isAborted {
+			require.NotEqual(t, isAborted, (<-completion).isSuccess())
+			if !isAborted {
 				completedCount++
 			}
 		}

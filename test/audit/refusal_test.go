@@ -82,7 +82,8 @@ func TestLaggingPartitionsDoNotFailReadsOfOthers(t *testing.T) {
 		r := c.clients[uncachedProxy].GetObject(keys[index], GetOptions{})
 		mutex.Lock()
 		defer mutex.Unlock()
-		if getCounts[laggingCounts[index]]++; r.Status != http.StatusOK {
+		getCounts[laggingCounts[index]]++
+		if r.Status != http.StatusOK {
 			refusalCounts[laggingCounts[index]]++
 		}
 	})

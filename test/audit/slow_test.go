@@ -22,7 +22,8 @@ import (
 // limitSocketBuffers keeps the kernel from absorbing a response that its client does not read.
 func limitSocketBuffers(_, _ string, socket syscall.RawConn) (err error) {
 	socket.Control(func(descriptor uintptr) {
-		if err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 32<<10); err == nil {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 32<<10)
+		if err == nil {
 			err = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400)
 		}
 	})

@@ -174,7 +174,8 @@ func (r *soakRound) runSteps() {
 				r.beginOutage(r.pickElement(r.victims))
 			}
 		case 5, 6, 7:
-			if r.diskLossCount++; r.diskLossCount <= maxDiskLossCount {
+			r.diskLossCount++
+			if r.diskLossCount <= maxDiskLossCount {
 				r.loseDisk(name)
 			}
 		case 8:
@@ -233,7 +234,8 @@ func (r *soakRound) loseDisk(name string) {
 		return
 	}
 	r.eventCounts["wipe"]++
-	if r.endOutage(name); r.leaving[name] {
+	r.endOutage(name)
+	if r.leaving[name] {
 		r.addAgain(r.listNodes()[name])
 	} else {
 		r.wipeServers(name)

@@ -324,7 +324,8 @@ func TestIsolatedProxyBelievesFiveResumedServers(t *testing.T) {
 	var statusCode int
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		_, err := h.clients[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String(bucket), Key: aws.String("1")})
-		if statusCode = getStatusCode(err); statusCode == http.StatusNotFound {
+		statusCode = getStatusCode(err)
+		if statusCode == http.StatusNotFound {
 			break
 		}
 	}

@@ -193,7 +193,8 @@ func TestCDNFetchesAnExpiredTileOnce(t *testing.T) {
 		for range 10 {
 			viewers.Go(func() { fetchURL(t, http.MethodGet, objectURL, nil) })
 		}
-		if viewers.Wait(); requestCount.Load() == 1 {
+		viewers.Wait()
+		if requestCount.Load() == 1 {
 			return
 		}
 	}

@@ -27,7 +27,8 @@ func startRelay(t *testing.T, b bucket, editResponse func(response *http.Respons
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		edited := []byte(editResponse(response, string(body)))
-		if response.Body = io.NopCloser(bytes.NewReader(edited)); len(edited) != len(body) {
+		response.Body = io.NopCloser(bytes.NewReader(edited))
+		if len(edited) != len(body) {
 			response.Header.Del("Content-Length")
 		}
 		return err
@@ -60,7 +61,8 @@ func testCopyFromFaultySource(t *testing.T, cluster *devclustertest.Cluster) {
 			return body
 		}},
 		"no-tag-set": {"", func(response *http.Response, body string) string {
-			if removeTagHeaders(response); response.Request.URL.Query().Has("tagging") {
+			removeTagHeaders(response)
+			if response.Request.URL.Query().Has("tagging") {
 				response.StatusCode = http.StatusNotFound
 				return "<Error><Code>NoSuchTagSet</Code></Error>"
 			}

@@ -31,7 +31,8 @@ func runCopyFromSwiftMock(t *testing.T, destination bucket, listings map[string]
 		}
 		listing := replicas[int(requestCount.Add(1))%len(replicas)]
 		w.Header().Set("X-Container-Object-Count", fmt.Sprint(strings.Count(listing, "{")))
-		if w.Header().Set("X-Timestamp", "1000.00000"); listing == "[]" {
+		w.Header().Set("X-Timestamp", "1000.00000")
+		if listing == "[]" {
 			w.Header().Set("X-Timestamp", "2000.00000")
 		}
 		var entries []map[string]any
@@ -159,7 +160,8 @@ func serveSwiftReplicas(staleHeaders, currentHeaders http.Header) http.HandlerFu
 		if r.Method == http.MethodHead {
 			requestCount = &headCount
 		}
-		if maps.Copy(w.Header(), staleHeaders); requestCount.Add(1)%8 == 0 {
+		maps.Copy(w.Header(), staleHeaders)
+		if requestCount.Add(1)%8 == 0 {
 			maps.Copy(w.Header(), currentHeaders)
 		}
 		w.Header().Set("Etag", fmt.Sprintf("%x", md5.Sum([]byte("tile"))))

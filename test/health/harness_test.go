@@ -56,7 +56,8 @@ func startHarness(t *testing.T, nodeCount int) *harness {
 func (h *harness) putObject(key string) error {
 	body := bytes.Repeat(fmt.Appendf(nil, "%s %d ", key, rand.Uint64()), h.repeatCount)
 	_, err := h.client.PutObject(h.t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(body)})
-	if delete(h.bodies, key); err == nil {
+	delete(h.bodies, key)
+	if err == nil {
 		h.bodies[key] = body
 	}
 	return err

@@ -120,7 +120,8 @@ func (r *faultRun) checkAnswers(count int) {
 	// The draws of later rounds must not depend on the timing.
 	stopCount := 1 + r.random.IntN(protocol.MaxUnavailableSlots)
 	for range count {
-		if r.checkStatus(); r.tryStop(stopCount) {
+		r.checkStatus()
+		if r.tryStop(stopCount) {
 			return
 		}
 		time.Sleep(time.Second)

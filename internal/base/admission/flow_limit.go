@@ -127,7 +127,8 @@ func (f *isolatedFlow) computePacingRate() int64 {
 
 // adjustLimit returns the lower bound that it has applied to f.limit.
 func (f *isolatedFlow) adjustLimit(protected *protectedLoad, duration, latency, baseLatency time.Duration) (guaranteedRate float64) {
-	if guaranteedRate = protected.computeGuaranteedRate(f.usualRate); guaranteedRate == 0 {
+	guaranteedRate = protected.computeGuaranteedRate(f.usualRate)
+	if guaranteedRate == 0 {
 		f.limit = 0
 		return 0
 	}

@@ -127,7 +127,8 @@ func (q *Queue[T]) PopEligible(now time.Time, isEligible func(*Request) bool) (i
 // DropOverdue drops every item that has expired or is shed. Pop does so only for the items that it reaches.
 func (q *Queue[T]) DropOverdue(now time.Time) {
 	for _, f := range q.flows {
-		if q.dropOldestOverdue(f, now); len(f.entries) == 0 {
+		q.dropOldestOverdue(f, now)
+		if len(f.entries) == 0 {
 			continue
 		}
 		// The oldest entry is not expired, so the flow does not become empty.
@@ -258,7 +259,8 @@ func (q *Queue[T]) selectFlow(now time.Time, isEligible func(*Request) bool) *fl
 		if next == nil {
 			return nil
 		}
-		if q.dropOldestOverdue(next, now); len(next.entries) > 0 {
+		q.dropOldestOverdue(next, now)
+		if len(next.entries) > 0 {
 			return next
 		}
 	}
@@ -284,7 +286,8 @@ func (q *Queue[T]) serveFlow(f *flow[T]) T {
 func (q *Queue[T]) removeOldest(f *flow[T]) entry[T] {
 	oldest := f.entries[0]
 	f.entries[0] = entry[T]{}
-	if q.length--; len(f.entries) > 1 {
+	q.length--
+	if len(f.entries) > 1 {
 		f.entries = f.entries[1:]
 	} else {
 		// This keeps the capacity, so a queue that is mostly empty does not allocate.

@@ -99,7 +99,8 @@ func AppendUint64(buffer []byte, value uint64) []byte {
 
 // ReadUint64 reverses AppendUint64.
 func (r *Reader) ReadUint64() uint64 {
-	if r.offset += 8; r.offset > uint(len(r.data)) {
+	r.offset += 8
+	if r.offset > uint(len(r.data)) {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(r.data[r.offset-8 : r.offset])

@@ -64,7 +64,8 @@ func publishFile(path string, mode fs.FileMode, write func(io.Writer) error, pub
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	err = write(file)
+	if err == nil {
 		err = publish(file)
 	}
 	if err = errors.Join(err, file.Cleanup()); err != nil {

@@ -19,7 +19,8 @@ func (p *Pool[T]) Get() *T {
 		next = new(T)
 	}
 	value := p.next.Swap(next)
-	if OwnValue(next); value == nil {
+	OwnValue(next)
+	if value == nil {
 		return new(T)
 	}
 	return value

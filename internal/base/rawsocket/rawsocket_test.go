@@ -59,7 +59,8 @@ func TestWriteTimeoutAppliesToOneCall(t *testing.T) {
 	chunks, total := [][]byte{nil, make([]byte, 1<<20)}, 0
 	for {
 		count, err := stream.WriteChunks(chunks, 0, 10*time.Millisecond)
-		if total += count; err != nil {
+		total += count
+		if err != nil {
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 			break
 		}

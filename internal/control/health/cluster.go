@@ -45,7 +45,8 @@ type Partition struct {
 func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 	c := &Cluster{Map: m, Nodes: ListNodes(m), Partitions: make([]Partition, len(m.Partitions))}
 	for index, probe := range probes {
-		if c.Nodes[index].applyProbe(probe); probe.Report != nil {
+		c.Nodes[index].applyProbe(probe)
+		if probe.Report != nil {
 			c.applySlots(&c.Nodes[index], probe.Report.Slots)
 		}
 	}
@@ -54,7 +55,8 @@ func Assess(m *placement.Map, probes []Probe, proxies ...ProxyReport) *Cluster {
 	for index := range c.Partitions {
 		// Repair does not see the complete objects of a partition whose servers are down.
 		if p := &c.Partitions[index]; p.IsUnavailable() && c.findServedSlots(protocol.PartitionID(index)).Count() < protocol.DataFragmentCount {
-			if p.UnfoundCount = max(p.UnfoundCount, p.KeyCount); !p.isReported {
+			p.UnfoundCount = max(p.UnfoundCount, p.KeyCount)
+			if !p.isReported {
 				p.UnfoundCount = typicalKeyCount
 			}
 		}

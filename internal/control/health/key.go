@@ -39,7 +39,8 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 			}
 		}
 		isCurrent := protocol.HasCurrentQuorum(voters, nonEmptyReplicas, true)
-		if condition.HasQuorum = condition.HasQuorum || isCurrent; version.Compare(confirmed.Version) < 0 {
+		condition.HasQuorum = condition.HasQuorum || isCurrent
+		if version.Compare(confirmed.Version) < 0 {
 			continue
 		}
 		inventory := protocol.KeyInventory{Target: candidate.State}

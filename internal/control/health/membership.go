@@ -16,7 +16,8 @@ func (c *Cluster) CountRemainingSlots() (count int, blockingReason string) {
 	plannedCount, leavingCount, formerCount, activeCount := c.Map.EstimateRemainingSlots(c.FindFullNodes()), 0, 0, 0
 	for index := range c.Nodes {
 		n := &c.Nodes[index]
-		if formerCount += n.FormerSlots; isLeaving(n) {
+		formerCount += n.FormerSlots
+		if isLeaving(n) {
 			leavingCount += n.Slots
 		} else if n.State == placement.StateActive {
 			activeCount++

@@ -74,10 +74,12 @@ func (a *Acceptor) castVote(request vote) (vote, error) {
 		}
 	}
 	// A ballot is promised once, so at most one of the proposers that use it gets a quorum.
-	if refusal.promised = state.promised; request.promised < state.promised || request.promised == state.promised && request.accepted == 0 {
+	refusal.promised = state.promised
+	if request.promised < state.promised || request.promised == state.promised && request.accepted == 0 {
 		return refusal, nil
 	}
-	if state.promised = request.promised; request.accepted != 0 {
+	state.promised = request.promised
+	if request.accepted != 0 {
 		state.accepted, state.successor = request.accepted, request.successor
 	}
 	if err := a.PutRecord(name, encodeVotes(wire.MessageVoteReply, state)); err != nil {

@@ -57,7 +57,8 @@ func (p *PendingVotes) PostponeRemovals(base, next *placement.Map) {
 
 // recordAccepts returns those of accepts that it has stored. The others must not be sent.
 func (p *PendingVotes) recordAccepts(base *placement.Map, accepts []vote) []vote {
-	if accepts = accepts[:min(len(accepts), maxPendingVotes)]; len(accepts) == 0 {
+	accepts = accepts[:min(len(accepts), maxPendingVotes)]
+	if len(accepts) == 0 {
 		return nil
 	}
 	isReplaced := map[protocol.PartitionID]bool{}

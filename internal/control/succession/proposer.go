@@ -73,7 +73,8 @@ func (p Proposer) runBallot(base *placement.Map, proposals []vote, chosen map[pr
 	promises := p.runRound(base, proposals)
 	for _, proposal := range proposals {
 		if t := promises[proposal.partition]; t.missingCount <= 0 {
-			if proposal.accepted = proposal.promised; t.latest.accepted != 0 {
+			proposal.accepted = proposal.promised
+			if t.latest.accepted != 0 {
 				proposal.successor = t.latest.successor
 			}
 			accepts = append(accepts, proposal)
@@ -114,7 +115,8 @@ func (p Proposer) getQuorum(assignment *protocol.Assignment) int {
 		if p.Abandoned[node] {
 			continue
 		}
-		if holderCount++; p.Full[node] {
+		holderCount++
+		if p.Full[node] {
 			fullCount++
 		}
 	}
@@ -149,14 +151,16 @@ func (p Proposer) runRound(base *placement.Map, requests []vote) map[protocol.Pa
 			if t == nil {
 				continue
 			}
-			if t.replyCount++; reply.isRefused {
+			t.replyCount++
+			if reply.isRefused {
 				t.competingBallot = max(t.competingBallot, reply.promised)
 				continue
 			}
 			if reply.accepted > t.latest.accepted {
 				t.latest = reply
 			}
-			if t.missingCount--; t.missingCount == 0 {
+			t.missingCount--
+			if t.missingCount == 0 {
 				quorumCount++
 			}
 		}

@@ -49,7 +49,8 @@ func (p Proposer) planAssignment(m *placement.Map, partition protocol.PartitionI
 		if p.Abandoned[next.Nodes[slot]] {
 			skippedJoins = protocol.AllSlots
 		}
-		if next.FinishJoins(skippedJoins); !next.CanChangeHolder(slot, successor.Nodes[slot]) {
+		next.FinishJoins(skippedJoins)
+		if !next.CanChangeHolder(slot, successor.Nodes[slot]) {
 			// Only a removed holder makes the planner propose again, which publishes the remaining slots.
 			if m.GetNode(next.Nodes[slot]).State != placement.StateRemoved {
 				return next, false

@@ -34,7 +34,8 @@ func newTestCluster() *testCluster {
 	for index := range lastSpareNode {
 		node := protocol.NodeID(index + 1)
 		c.base.Nodes = append(c.base.Nodes, placement.Node{ID: node, Weight: 1})
-		if c.wipeDisk(node); index < protocol.SlotCount {
+		c.wipeDisk(node)
+		if index < protocol.SlotCount {
 			c.base.Partitions[0].Nodes[index] = node
 		}
 	}
@@ -159,7 +160,8 @@ func (c *testCluster) newLossyProposer(seed uint64) Proposer {
 			return random.IntN(10) > 0
 		}
 		if transmitMessage() {
-			if reply, err = c.deliverMessage(node, message); transmitMessage() {
+			reply, err = c.deliverMessage(node, message)
+			if transmitMessage() {
 				return reply, err
 			}
 		}

@@ -60,7 +60,8 @@ func Collect(m *placement.Map, buckets []*catalog.Bucket, exchange Exchange) *Re
 		requests := map[protocol.NodeID]*Request{}
 		for partition, voters := range uncounted {
 			voters = slices.DeleteFunc(voters, func(v voter) bool { return failed[v.node] })
-			if uncounted[partition] = voters; len(voters) > 0 {
+			uncounted[partition] = voters
+			if len(voters) > 0 {
 				node := chooseVoter(partition, voters)
 				requests[node] = cmp.Or(requests[node], new(Request))
 				requests[node].Partitions = append(requests[node].Partitions, partition)
@@ -69,7 +70,8 @@ func Collect(m *placement.Map, buckets []*catalog.Bucket, exchange Exchange) *Re
 		replies := exchange(requests)
 		for node, request := range requests {
 			reply := replies[node]
-			if failed[node] = reply == nil || reply.PartitionCount != len(request.Partitions); failed[node] {
+			failed[node] = reply == nil || reply.PartitionCount != len(request.Partitions)
+			if failed[node] {
 				continue
 			}
 			for prefix, total := range reply.Prefixes {

@@ -277,7 +277,8 @@ func (s *Store) UpdateTags(key, tags string, client object.Client) error {
 // UpdateMetadata implements object.Store.
 func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, error) {
 	return s.updateInfo("UpdateMetadata", request.Key, func(info *object.Info) (err error) {
-		if info.Headers, err = request.ComputeHeaders(*info); err == nil && !request.KeepsAge {
+		info.Headers, err = request.ComputeHeaders(*info)
+		if err == nil && !request.KeepsAge {
 			info.Headers = request.AdvanceDate(info.Headers, time.Now())
 		}
 		if request.Tags != nil {
@@ -338,7 +339,8 @@ func (s *Store) List(request object.ListRequest) (object.ListPage, error) {
 		if entry.Key <= previous {
 			return true
 		}
-		if page.Truncated = len(page.Entries) == request.Limit; !page.Truncated {
+		page.Truncated = len(page.Entries) == request.Limit
+		if !page.Truncated {
 			page.Entries, previous = append(page.Entries, entry), entry.Key
 		}
 		return !page.Truncated

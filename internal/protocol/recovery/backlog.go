@@ -135,7 +135,8 @@ func (r *Recovery) listRepairPage(p *protocol.Partition) (records []protocol.Rec
 	s, pass := &r.repair, &r.repair.pass
 	dueSequence := pass.probeSequence
 	if pass.hasProbed {
-		if dueSequence = pass.sharedSequence; s.peers.ready != protocol.AllSlots && !r.examinesWhileDegraded(p) {
+		dueSequence = pass.sharedSequence
+		if s.peers.ready != protocol.AllSlots && !r.examinesWhileDegraded(p) {
 			dueSequence = 0
 		}
 	}
@@ -164,7 +165,8 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	if len(oldest) > 0 {
 		start = min(oldest[0].Sequence-1, feedEnd)
 	}
-	if s.isWaiting = s.isWaiting && len(oldest) > 0 && start < max(s.examinedAged, s.adoptedSequence); s.isWaiting {
+	s.isWaiting = s.isWaiting && len(oldest) > 0 && start < max(s.examinedAged, s.adoptedSequence)
+	if s.isWaiting {
 		if err := r.probePeers(p); err != nil {
 			return err
 		}
@@ -175,7 +177,8 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	if startsOver {
 		s.retryDelay = 0
 	}
-	if s.pass.repeatedQueries = startsOver || s.pass.isRetry && s.peersChanged; s.pass.repeatedQueries {
+	s.pass.repeatedQueries = startsOver || s.pass.isRetry && s.peersChanged
+	if s.pass.repeatedQueries {
 		s.peersChanged, s.examinedShared = false, 0
 	}
 	if !s.pass.isRetry {
@@ -198,7 +201,8 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 	if pass.hasUnlisted {
 		s.nextRetry = min(s.nextRetry, now+r.timing.GetDeadlineWait())
 	}
-	if s.isWaiting = pass.hasProbed; !s.isWaiting {
+	s.isWaiting = pass.hasProbed
+	if !s.isWaiting {
 		if s.changing.incompleteCount == 0 {
 			s.outageStart = 0
 		}
@@ -275,9 +279,13 @@ func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 		}
 		if slot, isHolder := p.Assignment.FindSlot(node); !isHolder {
 			peers.formerHolders = append(peers.formerHolders, node)
-		} else if peers.reachable.Add(slot); reply.ReplicaState == protocol.ReplicaVoter {
-			if peers.voters.Add(slot); !reply.Rebuilding {
-				peers.ready.Add(slot)
+		} else {
+			peers.reachable.Add(slot)
+			if reply.ReplicaState == protocol.ReplicaVoter {
+				peers.voters.Add(slot)
+				if !reply.Rebuilding {
+					peers.ready.Add(slot)
+				}
 			}
 		}
 	}

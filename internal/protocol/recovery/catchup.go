@@ -113,7 +113,8 @@ func (r *Recovery) selectFeedSources(p *protocol.Partition, sources protocol.Slo
 	for slot := range sources.All() {
 		needsAll = needsAll || c.scans[slot].replicaState != protocol.ReplicaVoter && !mutation.IsDisabled("catch-up scans the feed of every non-empty replica")
 	}
-	if c.feedSources &= sources; needsAll {
+	c.feedSources &= sources
+	if needsAll {
 		c.feedSources = sources
 	} else if c.feedSources.Count() != 1 {
 		c.feedSources = 1 << r.chooseSlot(p, cmp.Or(c.feedSources, sources))
@@ -237,7 +238,8 @@ func (r *Recovery) recordMissedTombstones() (err error) {
 	if c.missedTombstones {
 		return nil
 	}
-	if c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, protocol.MaxScanEntries); c.hasManyOldRecords {
+	c.oldRecords, c.hasManyOldRecords, err = r.host.ListChanges(0, protocol.MaxScanEntries)
+	if c.hasManyOldRecords {
 		c.oldRecords = nil
 	}
 	c.missedTombstones = err == nil
@@ -338,7 +340,8 @@ func (r *Recovery) compareOldRecords(p *protocol.Partition, sources protocol.Slo
 	if err := r.resolveKeys(p, suspects); err != nil {
 		return false, err
 	}
-	if r.progress.ScannedEntries += len(keys); more {
+	r.progress.ScannedEntries += len(keys)
+	if more {
 		c.comparedSequence = records[len(records)-1].Sequence
 	}
 	return more, nil

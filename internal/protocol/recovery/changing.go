@@ -34,7 +34,8 @@ type changingCounts struct {
 }
 
 func (c *changingCheck) addToSummary(summary *BacklogSummary) {
-	if summary.ChangingKeys = c.incompleteCount; c.incompleteCount > 0 {
+	summary.ChangingKeys = c.incompleteCount
+	if c.incompleteCount > 0 {
 		summary.UnfoundObjects += c.unfoundCount
 		for count, objects := range c.byFragments {
 			summary.ByFragments[count] += objects
@@ -74,7 +75,8 @@ func (r *Recovery) checkChangingKeys(p *protocol.Partition) error {
 	var due []*protocol.Record
 	for i := range records {
 		record := &records[i]
-		if c.after = record.Sequence; !hasVersionBefore(record, now, agedAfter) {
+		c.after = record.Sequence
+		if !hasVersionBefore(record, now, agedAfter) {
 			continue
 		}
 		if c.current == nil {
@@ -91,7 +93,8 @@ func (r *Recovery) checkChangingKeys(p *protocol.Partition) error {
 	if len(due) > 0 {
 		err = r.repairChangingKeys(p, due)
 	}
-	if c.pageCount++; more && c.pageCount < maxChangingPages {
+	c.pageCount++
+	if more && c.pageCount < maxChangingPages {
 		r.progress.Wait, r.progress.Idle = 0, false
 	} else {
 		c.pageCount, c.previous, c.changingCounts = 0, c.current, c.pending
@@ -132,7 +135,8 @@ func (r *Recovery) ListVersionsBefore(instant protocol.Instant) (found []protoco
 		records, more, err := r.host.ListBacklog(after, repairPageSize)
 		for _, record := range records {
 			// An open ballot alone lacks no redundancy.
-			if after, record.Consensus = record.Sequence, nil; record.NeedsRepair() && hasVersionBefore(&record, instant, 0) {
+			after, record.Consensus = record.Sequence, nil
+			if record.NeedsRepair() && hasVersionBefore(&record, instant, 0) {
 				found = append(found, record)
 			}
 		}
@@ -151,7 +155,8 @@ func (r *Recovery) FindIncompleteVersions(records []protocol.Record) (incomplete
 		if err != nil {
 			return nil, err
 		}
-		if current.Consensus = nil; current.NeedsRepair() && current.Confirmed.Version == record.State.ID.Version {
+		current.Consensus = nil
+		if current.NeedsRepair() && current.Confirmed.Version == record.State.ID.Version {
 			queried = append(queried, record)
 		}
 	}

@@ -47,7 +47,8 @@ func (r *Recovery) checkClean(p *protocol.Partition) error {
 	var err error
 	if !isDone() && r.host.Now().Uptime >= c.nextCheck {
 		var isBlocked bool
-		if isBlocked, err = r.advanceCleanCheck(p); isBlocked {
+		isBlocked, err = r.advanceCleanCheck(p)
+		if isBlocked {
 			c.retryDelay = r.doubleDelay(c.retryDelay, 1)
 			c.nextCheck = r.host.Now().Uptime + c.retryDelay
 		} else {

@@ -29,7 +29,8 @@ func (r *Recovery) dropResolved(p *protocol.Partition) error {
 		}
 		*s, r.move = dropState{epoch: p.Assignment.Epoch}, moveState{}
 	}
-	if r.progress.Wait = max(s.nextPass-r.host.Now().Uptime, 0); r.progress.Wait > 0 {
+	r.progress.Wait = max(s.nextPass-r.host.Now().Uptime, 0)
+	if r.progress.Wait > 0 {
 		return nil
 	}
 	records, more, err := r.host.ListChanges(s.after, repairPageSize)
@@ -48,7 +49,8 @@ func (r *Recovery) dropResolved(p *protocol.Partition) error {
 	if more {
 		return nil
 	}
-	if r.progress.Idle = !s.hasUnresolved; s.hasUnresolved {
+	r.progress.Idle = !s.hasUnresolved
+	if s.hasUnresolved {
 		s.retryDelay = r.doubleDelay(s.retryDelay, maxRetryDeadlines)
 		s.nextPass, r.progress.Wait = r.host.Now().Uptime+s.retryDelay, s.retryDelay
 	}

@@ -103,7 +103,8 @@ func (r *Recovery) prepareInheritance(p *protocol.Partition) error {
 	if err := r.host.Apply(p.Assignment.Epoch, changes); err != nil {
 		return err
 	}
-	if s.isPrepared = !more; more {
+	s.isPrepared = !more
+	if more {
 		s.preparedSequence = records[len(records)-1].Sequence
 	}
 	return nil
@@ -140,7 +141,8 @@ func (r *Recovery) mergePredecessor(p *protocol.Partition, scan *predecessorScan
 		return err
 	}
 	r.progress.ScannedEntries += len(reply.Entries)
-	if scan.cursor = reply.Next.Cursor; !reply.More {
+	scan.cursor = reply.Next.Cursor
+	if !reply.More {
 		r.inheritance.scans = r.inheritance.scans[1:]
 	}
 	return nil

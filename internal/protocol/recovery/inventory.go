@@ -94,7 +94,8 @@ func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []s
 		calls := make([]ScanCall, len(pending))
 		for i, report := range pending {
 			calls[i].Node = report.node
-			if calls[i].Request.Changes, report.unsent = splitChanges(report.unsent); len(report.unsent) == 0 {
+			calls[i].Request.Changes, report.unsent = splitChanges(report.unsent)
+			if len(report.unsent) == 0 {
 				calls[i].Request.Keys, calls[i].Request.Known = keys[len(report.entries):], knownIDs[min(len(report.entries), len(known)):]
 			}
 		}

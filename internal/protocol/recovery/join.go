@@ -102,7 +102,8 @@ func (r *Recovery) checkJoin(p *protocol.Partition) (more bool, _ error) {
 		c.hasJoined = !more
 		return true, nil
 	}
-	if c.hasRetriedReads = !c.hasRetriedReads; c.hasRetriedReads {
+	c.hasRetriedReads = !c.hasRetriedReads
+	if c.hasRetriedReads {
 		return true, r.resolveKeys(p, emptyKeys)
 	}
 	err = r.beginInheritance(p)

@@ -12,7 +12,8 @@ import (
 func AcceptLoss(host Host, epoch protocol.Epoch) error {
 	isCurrent := false
 	err := host.UpdatePartition(func(p *protocol.Partition) *protocol.Partition {
-		if isCurrent = p != nil && p.IsHolder && p.CheckEpoch(epoch) == nil; isCurrent && p.ReplicaState == protocol.ReplicaEmpty {
+		isCurrent = p != nil && p.IsHolder && p.CheckEpoch(epoch) == nil
+		if isCurrent && p.ReplicaState == protocol.ReplicaEmpty {
 			return p.BecomeNonEmptyReplica()
 		}
 		// The marker watermark does not cover the keys on which the server has counted as empty.
@@ -28,7 +29,8 @@ func AcceptLoss(host Host, epoch protocol.Epoch) error {
 		records, more, err = host.ListBacklog(after, repairPageSize)
 		var changes []Change
 		for i := range records {
-			if after = records[i].Sequence; records[i].Abstention == protocol.ReplicaEmpty {
+			after = records[i].Sequence
+			if records[i].Abstention == protocol.ReplicaEmpty {
 				changes = append(changes, newAbstention(records[i].Key, protocol.ReplicaStale))
 			}
 		}

@@ -79,7 +79,8 @@ func (r *Recovery) compareBacklogs(p *protocol.Partition) (hasAll bool, _ error)
 		if reply == nil || reply.ReplicaState != protocol.ReplicaVoter || reply.Position.Boot != c.next[slot].Cursor.Boot {
 			return false, err
 		}
-		if c.next[slot] = reply.Next; reply.Next.Phase != protocol.ScanBacklog {
+		c.next[slot] = reply.Next
+		if reply.Next.Phase != protocol.ScanBacklog {
 			c.pending.Remove(slot)
 		}
 		for i := range reply.Entries {

@@ -233,7 +233,8 @@ func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ prot
 func (r *Recovery) confirmTargets(p *protocol.Partition, inventories []*keyInventory) error {
 	var changes slotChanges
 	for _, f := range inventories {
-		if r.summarizeInventory(p, f); !f.IsTargetCommitted() {
+		r.summarizeInventory(p, f)
+		if !f.IsTargetCommitted() {
 			continue
 		}
 		isComplete := f.IsComplete()

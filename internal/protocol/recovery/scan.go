@@ -105,14 +105,16 @@ func listEntries(host LocalHost, request *protocol.ScanRequest, cursor uint64, p
 	var backlog []protocol.Record
 	if request.Phase == protocol.ScanBacklog {
 		records, more, err := host.ListBacklog(request.BacklogSequence, protocol.MaxScanEntries)
-		if page.addRecords(records, more, nil); err != nil || reply.More {
+		page.addRecords(records, more, nil)
+		if err != nil || reply.More {
 			return err
 		}
 		reply.Next.Phase, backlog = protocol.ScanChanges, records
 	}
 	listChanges := host.ListChanges
 	if request.OmitsComplete {
-		if listChanges = host.ListConsensus; mutation.IsDisabled("a scan without complete keys lists closed ballots") {
+		listChanges = host.ListConsensus
+		if mutation.IsDisabled("a scan without complete keys lists closed ballots") {
 			return nil
 		}
 	}
@@ -188,13 +190,15 @@ func (p *entryPage) addEntry(key string, k *protocol.KeyState, inventory []proto
 	})
 	// A server without a slot reports what the holder may inherit.
 	if entry := &p.reply.Entries[len(p.reply.Entries)-1]; !p.view.IsHolder {
-		if entry.JoinEpoch = k.JoinEpoch; p.view.HasRejoined && !mutation.IsDisabled("the abstentions of a later join are not inherited") {
+		entry.JoinEpoch = k.JoinEpoch
+		if p.view.HasRejoined && !mutation.IsDisabled("the abstentions of a later join are not inherited") {
 			entry.Abstention = min(k.Abstention, protocol.ReplicaStale)
 		}
 	}
 	p.size += estimateSize(key, &k.State) + len(inventory)*(len(protocol.VersionID{})+1)
 	if c := k.Consensus; c != nil {
-		if p.size += len(c.Decisions); c.Proposal != nil {
+		p.size += len(c.Decisions)
+		if c.Proposal != nil {
 			p.size += estimateSize("", &c.Proposal.State)
 		}
 	}

@@ -157,7 +157,8 @@ func (r *Recovery) storeWatermarks(watermarks protocol.Watermarks) error {
 func (r *Recovery) queryBacklogs(p *protocol.Partition) (isDecided bool, _ error) {
 	s := &r.watermarks
 	undecided := s.undecided
-	if s.undecided = nil; len(undecided) == 0 {
+	s.undecided = nil
+	if len(undecided) == 0 {
 		var isComplete bool
 		var err error
 		s.undecided, isComplete, err = r.listUndecidedKeys(p)
@@ -183,7 +184,8 @@ func (r *Recovery) queryBacklogs(p *protocol.Partition) (isDecided bool, _ error
 // voters that have run for the settle time. A key that changes meanwhile moves to a later page.
 func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecidedKey, isComplete bool, _ error) {
 	listing := r.watermarks.listing
-	if r.watermarks.listing = nil; listing == nil {
+	r.watermarks.listing = nil
+	if listing == nil {
 		probes, err := r.probeSlots(p, protocol.AllSlots)
 		if err != nil || probes.getReplied() != protocol.AllSlots {
 			return nil, false, err
@@ -205,7 +207,8 @@ func (r *Recovery) listUndecidedKeys(p *protocol.Partition) (undecided []undecid
 			reply.Position.Boot != listing.next[slot].Cursor.Boot || len(undecided) > maxUndecidedKeys {
 			return nil, false, err
 		}
-		if listing.next[slot] = reply.Next; reply.Next.Phase != protocol.ScanBacklog {
+		listing.next[slot] = reply.Next
+		if reply.Next.Phase != protocol.ScanBacklog {
 			listing.pending.Remove(slot)
 		}
 		for i := range reply.Entries {

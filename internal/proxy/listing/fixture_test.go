@@ -69,7 +69,8 @@ func (f *fixture) commitState(key string, state protocol.State, holders, informe
 	if holders.Count() < protocol.CommitQuorum {
 		return
 	}
-	if delete(f.model, key); state.IsLive() {
+	delete(f.model, key)
+	if state.IsLive() {
 		marker := state.Marker
 		f.model[key] = object.Info{Version: state.ID.Version.ID, Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes, Headers: state.Values[0]}
 	}
@@ -96,7 +97,8 @@ func (f *fixture) listModel(request object.ListRequest) (page object.ListPage) {
 		if !hasPrefix || entry.Key <= request.StartAfter || len(page.Entries) > 0 && page.Entries[len(page.Entries)-1] == entry {
 			continue
 		}
-		if page.Truncated = len(page.Entries) == request.Limit; page.Truncated {
+		page.Truncated = len(page.Entries) == request.Limit
+		if page.Truncated {
 			break
 		}
 		page.Entries = append(page.Entries, entry)

@@ -108,7 +108,8 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 			return entries, protocol.ErrDeadline
 		}
 		if !hasSampled && l.expectsLargePrefixes(ctx, keys, entries) {
-			if examples, hasSampled = l.sampleExamples(ctx, keys, count-len(entries)), true; examples != nil {
+			examples, hasSampled = l.sampleExamples(ctx, keys, count-len(entries)), true
+			if examples != nil {
 				options.amplification = 1
 			}
 		}
@@ -152,10 +153,13 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 		reads.Go(func() error {
 			if ctx.Err() != nil {
 				failures[i] = protocol.ErrDeadline
-			} else if present[i], failures[i] = l.readEntry(key); present[i] != nil {
-				present[i].Info.Headers = reduceHeaders(present[i].Info.Headers)
-			} else if _, isFolded := keys.FindCommonPrefix(key); failures[i] != nil && !isFolded {
-				hasFailed.Store(true)
+			} else {
+				present[i], failures[i] = l.readEntry(key)
+				if present[i] != nil {
+					present[i].Info.Headers = reduceHeaders(present[i].Info.Headers)
+				} else if _, isFolded := keys.FindCommonPrefix(key); failures[i] != nil && !isFolded {
+					hasFailed.Store(true)
+				}
 			}
 			return nil
 		})

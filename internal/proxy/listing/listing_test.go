@@ -333,7 +333,8 @@ func TestTruncatedRepliesHideNoEntry(t *testing.T) {
 	for index := range 300 {
 		key, state := fmt.Sprintf("b/%03d/%d", index/2, index%2), f.newState(true)
 		state.Values[protocol.RegisterHeaders] += strings.Repeat("h", 8000)
-		if f.commitState(key, state, chooseSlots(random, 10+random.IntN(5)), protocol.AllSlots); index%7 == 0 {
+		f.commitState(key, state, chooseSlots(random, 10+random.IntN(5)), protocol.AllSlots)
+		if index%7 == 0 {
 			f.commitState(key, f.newState(false), chooseSlots(random, 10), protocol.AllSlots)
 		}
 	}
@@ -409,7 +410,8 @@ func TestConcurrentListingsShareSlowLinks(t *testing.T) {
 	f.proxy = proxy.New(proxy.Config{Cluster: f.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
 	// Every listing needs all five servers, and each of their replies takes 0.4 s.
 	for index, node := range f.Nodes {
-		if node.Faults.SetSettings(fault.Settings{LinkMegabitsPerSecond: 2}); index >= protocol.VoteQuorum {
+		node.Faults.SetSettings(fault.Settings{LinkMegabitsPerSecond: 2})
+		if index >= protocol.VoteQuorum {
 			node.Stop()
 		}
 	}

@@ -75,7 +75,8 @@ func (l *Lister) sampleExamples(ctx context.Context, keys protocol.KeyRange, lim
 func limitExamples(examples []example, serverCount int) []example {
 	size := 0
 	for index, next := range examples {
-		if size += serverCount * len(next.prefix); size > maxExampleBytes {
+		size += serverCount * len(next.prefix)
+		if size > maxExampleBytes {
 			return examples[:index]
 		}
 	}
@@ -89,7 +90,8 @@ func (r *round) collectSample(ctx context.Context) (entries []protocol.ListEntry
 	for range len(r.awaited) {
 		select {
 		case outcome := <-r.results:
-			if entries = append(entries, r.decodeReply(outcome).Entries...); stragglerTimeout == nil && len(entries) > 0 {
+			entries = append(entries, r.decodeReply(outcome).Entries...)
+			if stragglerTimeout == nil && len(entries) > 0 {
 				stragglerTimeout = time.After(max(time.Since(started), minStragglerWait))
 			}
 		case <-stragglerTimeout:

@@ -38,7 +38,8 @@ func (r *round) Receive(token uint32, payload []byte, err error) {
 		return
 	}
 	outcome := resultPool.Get().(*result)
-	if outcome.node, outcome.isTruncated = node, !fitsBudget; fitsBudget {
+	outcome.node, outcome.isTruncated = node, !fitsBudget
+	if fitsBudget {
 		outcome.payload = append(buffer.Get(len(payload))[:0], payload...)
 	} else {
 		outcome.payload = truncateReply(payload, &r.keys, share, &outcome.reply)
@@ -50,7 +51,8 @@ func (r *round) chargeSpareBytes(byteCount int) (fitsBudget, isAwaited bool) {
 	l := r.lister
 	l.spareMutex.Lock()
 	defer l.spareMutex.Unlock()
-	if fitsBudget = !r.isReleased && byteCount <= l.spareBytes; fitsBudget {
+	fitsBudget = !r.isReleased && byteCount <= l.spareBytes
+	if fitsBudget {
 		l.spareBytes -= byteCount
 		r.chargedBytes += byteCount
 	}

@@ -112,7 +112,8 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 	}
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
-	switch options.maxServerLimit = r.getNextServerLimit(); {
+	options.maxServerLimit = r.getNextServerLimit()
+	switch {
 	case err == nil:
 		entries, err := l.resolveItems(ctx, &keys, items, options.reduceHeaders)
 		return entries, end, err
@@ -175,7 +176,8 @@ func (r *round) sendRequest(id protocol.NodeID, limit int) {
 	cluster := r.lister.cluster
 	header := wire.AppendScheduling(nil, wire.Scheduling{Priority: admission.PriorityListing, Timeout: cluster.GetTiming().Deadline})
 	if node := cluster.GetNode(id); node != nil && node.Peer.Call(rpc.LaneListing, &listEncoder{header, request}, r, uint32(id)) == nil {
-		if r.awaited[id] = !node.IsSlow(); r.awaited[id] {
+		r.awaited[id] = !node.IsSlow()
+		if r.awaited[id] {
 			r.awaitedHealthyCount++
 		}
 	}

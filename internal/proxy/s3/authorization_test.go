@@ -55,7 +55,8 @@ func (c *expiringCatalog) GetAccessKey(ctx context.Context, id string) (*catalog
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isUnconfirmed := c.isUnconfirmed()
-	if c.remainingLookupCount--; isUnconfirmed && ctx.Err() != nil {
+	c.remainingLookupCount--
+	if isUnconfirmed && ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if c.remainingLookupCount < 0 && c.isRevoked {
 		return nil, catalog.ErrNoSuchAccessKey

@@ -40,7 +40,8 @@ func (w *heartbeatWriter) Write(data []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	sendLength := len(w.withheld) + len(data)
-	if w.remainingLength -= int64(len(data)); w.remainingLength > 0 {
+	w.remainingLength -= int64(len(data))
+	if w.remainingLength > 0 {
 		sendLength = max(0, sendLength-withheldLength)
 	}
 	releasedLength := min(sendLength, len(w.withheld))
@@ -82,7 +83,8 @@ func (w *heartbeatWriter) sendHeartbeat() {
 func (w *heartbeatWriter) stopTimer() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.withheld = nil; w.timer != nil {
+	w.withheld = nil
+	if w.timer != nil {
 		w.timer.Stop()
 	}
 }

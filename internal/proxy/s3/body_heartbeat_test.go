@@ -66,7 +66,8 @@ func TestPausedDownloadSendsHeartbeats(t *testing.T) {
 		_, err := io.ReadFull(body, actual)
 		require.NoError(t, err)
 		require.Equal(t, expected[:length], actual)
-		if expected = expected[length:]; len(expected) > 0 {
+		expected = expected[length:]
+		if len(expected) > 0 {
 			require.GreaterOrEqual(t, time.Since(startTime), time.Duration(min(length, heartbeatCount))*interval, "the bytes must keep arriving during the pause")
 		}
 	}

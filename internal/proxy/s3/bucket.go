@@ -41,10 +41,13 @@ func (s *Server) createBucket(r *request) error {
 func (s *Server) ensureBucket(ctx context.Context, accessKey *catalog.AccessKey, bucket catalog.Bucket) (err error) {
 	if isAllowedByKey(accessKey, bucket.Name, policy.CreateBucket, "") {
 		err = s.config.Catalog.CreateBucket(ctx, bucket)
-	} else if _, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name); err == nil {
-		err = catalog.ErrBucketExists
-	} else if errors.Is(err, catalog.ErrNoSuchBucket) {
-		return errAccessDenied
+	} else {
+		_, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name)
+		if err == nil {
+			err = catalog.ErrBucketExists
+		} else if errors.Is(err, catalog.ErrNoSuchBucket) {
+			return errAccessDenied
+		}
 	}
 	if !errors.Is(err, catalog.ErrBucketExists) {
 		return convertCatalogError(err)

@@ -54,7 +54,8 @@ func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Cat
 				continue
 			}
 			count, err := deleteOrphans(ctx, store, buckets, entry.Key)
-			if deletedCount += count; err != nil {
+			deletedCount += count
+			if err != nil {
 				return deletedCount, err
 			}
 		}

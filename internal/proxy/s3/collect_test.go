@@ -33,7 +33,8 @@ func TestOnlyObjectsOfDeletedBucketsAreCollected(t *testing.T) {
 	for index := range 3 {
 		current, err := f.catalog.GetBucket(t.Context(), *bucket)
 		require.NoError(t, err)
-		if expectsRemoval[current.FormatKey("0/0/0.png")] = index < 2; index < 2 {
+		expectsRemoval[current.FormatKey("0/0/0.png")] = index < 2
+		if index < 2 {
 			f.requireStatus(http.StatusNoContent, f.sendSigned("DELETE", "/tiles", ""))
 			f.requireStatus(http.StatusOK, f.sendSigned("PUT", "/tiles", ""))
 		}

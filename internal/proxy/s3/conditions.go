@@ -92,7 +92,8 @@ var errPreconditionFailed = &s3err.Error{Code: s3err.PreconditionFailed, Message
 func matchETag(candidates string, attributes *metadata.Attributes, allowWeak bool) bool {
 	etag := attributes.AppendETag(make([]byte, 0, 48))
 	for candidate := range strings.SplitSeq(candidates, ",") {
-		if candidate = strings.TrimSpace(candidate); allowWeak {
+		candidate = strings.TrimSpace(candidate)
+		if allowWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
 		}
 		if candidate == "*" || strings.Trim(candidate, `"`) == string(etag[1:len(etag)-1]) {

@@ -17,7 +17,8 @@ func TestPutDuringDeleteBucketKeepsTheBucket(t *testing.T) {
 		f := newFixture(t)
 		listCount, putStatus := 0, make(chan int, 1)
 		f.interceptCalls("List", func() error {
-			if listCount++; listCount == putIndex+1 {
+			listCount++
+			if listCount == putIndex+1 {
 				putStatus <- f.sendSigned("PUT", "/tiles/key", "data").StatusCode
 			}
 			return nil
@@ -33,7 +34,8 @@ func TestUploadsEndOnlyWithASuccessfulDeleteBucket(t *testing.T) {
 	u := f.createUpload("layer", "", "")
 	part, listCount := u.putPart(1, []byte("data")), 0
 	f.interceptCalls("List", func() error {
-		if listCount++; listCount == 3 {
+		listCount++
+		if listCount == 3 {
 			f.sendSigned("PUT", "/tiles/key", "data")
 		}
 		return nil
@@ -110,7 +112,8 @@ func TestCanceledDeletionStopsNoWriteWithoutTheControlPlane(t *testing.T) {
 	f := newFixture(t)
 	listCount := 0
 	f.interceptCalls("List", func() error {
-		if listCount++; listCount == 2 {
+		listCount++
+		if listCount == 2 {
 			return object.ErrUnavailable
 		}
 		return nil

@@ -99,8 +99,11 @@ func (s *Server) deleteObjects(r *request) error {
 		group.Go(func() error {
 			if isProbeUnanswered.Load() {
 				failures[index] = errProbeUnanswered
-			} else if failures[index] = r.explainAbandonment(s.deleteTarget(r, target)); errors.Is(failures[index], errProbeUnanswered) {
-				isProbeUnanswered.Store(true)
+			} else {
+				failures[index] = r.explainAbandonment(s.deleteTarget(r, target))
+				if errors.Is(failures[index], errProbeUnanswered) {
+					isProbeUnanswered.Store(true)
+				}
 			}
 			return failures[index]
 		})
@@ -119,7 +122,8 @@ func (s *Server) deleteObjects(r *request) error {
 			response.Deleted = append(response.Deleted, result)
 		}
 	}
-	if err = r.sendDocument("DeleteResult", response); err != nil && r.Status != 0 {
+	err = r.sendDocument("DeleteResult", response)
+	if err != nil && r.Status != 0 {
 		// The server aborts the incomplete response. A client would take an error document for a result without errors.
 		s.recordError(r, err)
 		return nil

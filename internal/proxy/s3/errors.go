@@ -100,7 +100,8 @@ func truncateText(text string) string {
 // response that has started is incomplete, so the HTTP server aborts the connection.
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
-	if r.stopHeartbeat(); r.Status == 0 && failure == errSlowDown {
+	r.stopHeartbeat()
+	if r.Status == 0 && failure == errSlowDown {
 		r.AddHeaderLines(xmlContentType)
 		r.Send(failure.Code.Status, slowDownDocument)
 	} else if r.Status == 0 || r.IsSendingChunks() {

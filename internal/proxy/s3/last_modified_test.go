@@ -51,7 +51,8 @@ func TestDateOfAnOverwrittenVersionValidatesNothing(t *testing.T) {
 		target := "/tiles/" + key
 		setClock(0)
 		f.putObject(key, []byte("old"))
-		if setClock(scenario.selfCopyTime); scenario.selfCopyTime != 0 {
+		setClock(scenario.selfCopyTime)
+		if scenario.selfCopyTime != 0 {
 			f.requireStatus(200, f.sendSelfCopy(key))
 		}
 		setClock(readTime)
@@ -59,7 +60,8 @@ func TestDateOfAnOverwrittenVersionValidatesNothing(t *testing.T) {
 		require.Equal(t, start.Add(scenario.selfCopyTime).UTC().Format(http.TimeFormat), date, key)
 		require.Equal(t, 304, f.sendSigned("GET", target, "", "If-Modified-Since: "+date).StatusCode, key)
 
-		if setClock(scenario.overwriteTime); scenario.isDeleted {
+		setClock(scenario.overwriteTime)
+		if scenario.isDeleted {
 			f.requireStatus(204, f.sendSigned("DELETE", target, ""))
 		}
 		f.putObject(key, []byte("new"))

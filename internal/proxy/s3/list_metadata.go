@@ -42,8 +42,11 @@ func (s *Server) readTags(entries []object.ListEntry) ([]bool, error) {
 			result, err := s.config.Store.Get(object.GetRequest{Key: entry.Key, MetadataOnly: true})
 			if err == nil {
 				entries[index].Info = result.Info
-			} else if isDeleted[index] = errors.Is(err, object.ErrNotFound); !isDeleted[index] {
-				return err
+			} else {
+				isDeleted[index] = errors.Is(err, object.ErrNotFound)
+				if !isDeleted[index] {
+					return err
+				}
 			}
 			return nil
 		})

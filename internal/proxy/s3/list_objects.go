@@ -143,7 +143,8 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		if !hasMetadata {
 			request.ReduceHeaders = metadata.RemoveLines
 		}
-		if stored, err = s.config.Store.List(request); err == nil && hasMetadata {
+		stored, err = s.config.Store.List(request)
+		if err == nil && hasMetadata {
 			isDeleted, err = s.readTags(stored.Entries)
 		}
 		if unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); isUnresolved && errors.Is(err, object.ErrUnavailable) {

@@ -95,7 +95,8 @@ func (s *Server) listParts(r *request) error {
 		return err
 	}
 	var parts []multipart.Part
-	if document.MaxParts = min(document.MaxParts, maxPageSize); document.MaxParts > 0 {
+	document.MaxParts = min(document.MaxParts, maxPageSize)
+	if document.MaxParts > 0 {
 		if err := r.admitListing(document.MaxParts); err != nil {
 			return err
 		}

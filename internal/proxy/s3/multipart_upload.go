@@ -161,7 +161,8 @@ func (r *request) parseCompletion() (multipart.Completion, error) {
 	completion := multipart.Completion{Client: r, Condition: r.condition, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
 	if text, found := r.Headers.Lookup("x-amz-mp-object-size"); found {
 		var isValid bool
-		if completion.ExpectedSize, isValid = parseOffset(text); !isValid {
+		completion.ExpectedSize, isValid = parseOffset(text)
+		if !isValid {
 			return completion, s3err.InvalidRequest.Errorf("x-amz-mp-object-size %.64q is not a size", text)
 		}
 	}

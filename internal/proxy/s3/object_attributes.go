@@ -101,7 +101,8 @@ func (r *request) parseAttributeSelection() (selection attributeSelection, err e
 		return selection, s3err.InvalidRequest.Errorf("header x-amz-object-attributes is missing or empty")
 	}
 	for name := range strings.SplitSeq(names, ",") {
-		switch name = strings.TrimSpace(name); name {
+		name = strings.TrimSpace(name)
+		switch name {
 		case "ETag":
 			selection.etag = true
 		case "Checksum":

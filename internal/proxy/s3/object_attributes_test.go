@@ -19,7 +19,8 @@ import (
 
 func (f *fixture) getAttributes(key string, input awss3.GetObjectAttributesInput) *awss3.GetObjectAttributesOutput {
 	f.Helper()
-	if input.Bucket, input.Key = bucket, &key; input.ObjectAttributes == nil {
+	input.Bucket, input.Key = bucket, &key
+	if input.ObjectAttributes == nil {
 		input.ObjectAttributes = types.ObjectAttributes("").Values()
 	}
 	output, err := f.client.GetObjectAttributes(f.Context(), &input)

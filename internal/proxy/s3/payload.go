@@ -80,7 +80,8 @@ func (r *request) declaresChunkedEncoding() bool {
 func (p *payload) selectEncoding(r *request) error {
 	trailerName := strings.ToLower(r.Headers.Get("x-amz-trailer"))
 	mode := r.Headers.Get("x-amz-content-sha256")
-	if p.hasTrailer = trailerName != ""; p.hasTrailer && !strings.HasSuffix(mode, "-TRAILER") {
+	p.hasTrailer = trailerName != ""
+	if p.hasTrailer && !strings.HasSuffix(mode, "-TRAILER") {
 		return s3err.InvalidRequest.Errorf("x-amz-trailer is not valid with x-amz-content-sha256 %.64q", mode)
 	}
 	var verifier awschunked.Verifier

@@ -72,7 +72,8 @@ type request struct {
 
 // parseTarget decodes the path exactly once and never normalizes it, because keys are opaque.
 func (r *request) parseTarget(domains []string) (err error) {
-	if r.path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.path, "/") {
+	r.path, err = url.PathUnescape(r.RawPath)
+	if err != nil || !strings.HasPrefix(r.path, "/") {
 		return s3err.InvalidURI.Errorf("path %.64q is not an absolute, percent-encoded path", r.RawPath)
 	}
 	if count := strings.Count(r.RawQuery, "&") + 1; count > maxParameterCount {
@@ -81,10 +82,14 @@ func (r *request) parseTarget(domains []string) (err error) {
 	if r.query, err = uri.AppendQuery(r.query, r.RawQuery); err != nil {
 		return s3err.InvalidURI.Errorf("invalid query: %v", err)
 	}
-	if r.bucketName = getHostBucket(r.Headers, domains); r.bucketName != "" {
+	r.bucketName = getHostBucket(r.Headers, domains)
+	if r.bucketName != "" {
 		r.key = r.path[1:]
-	} else if r.bucketName, r.key, _ = strings.Cut(r.path[1:], "/"); r.bucketName == "" && r.path != "/" {
-		return s3err.InvalidBucketName.Errorf("the bucket name is empty")
+	} else {
+		r.bucketName, r.key, _ = strings.Cut(r.path[1:], "/")
+		if r.bucketName == "" && r.path != "/" {
+			return s3err.InvalidBucketName.Errorf("the bucket name is empty")
+		}
 	}
 	return validateKey(r.key)
 }

@@ -133,7 +133,8 @@ func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
-	if r.releaseMemory(); r.operation.isFrequent {
+	r.releaseMemory()
+	if r.operation.isFrequent {
 		r.ReleaseStrings()
 	}
 	s.requests.Put(r)

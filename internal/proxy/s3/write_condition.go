@@ -32,7 +32,8 @@ func (s *Server) parseWriteCondition(r *request) (err error) {
 		default:
 			continue
 		}
-		if present |= current; r.operation.conditions&current == 0 {
+		present |= current
+		if r.operation.conditions&current == 0 {
 			return s3err.NotImplemented.Errorf("%s does not support the header %s", r.operation.name, header.Name)
 		}
 	}

@@ -51,7 +51,8 @@ func TestOverdueReadsStayWithinTheAssemblyBudget(t *testing.T) {
 		budget, readCount := NewAssemblyBudget(6*stripeMemory, t.TempDir()), 0
 		for range 10 {
 			var sink Sink
-			if sink.Reset(budget); sink.WaitForMemory("b/tile", false) == nil {
+			sink.Reset(budget)
+			if sink.WaitForMemory("b/tile", false) == nil {
 				sink.MarkOverdue()
 				readCount++
 			}

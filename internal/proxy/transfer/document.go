@@ -32,7 +32,8 @@ func (d *Document) Write(data []byte) (_ int, err error) {
 		return len(data), nil
 	}
 	if d.spool == nil {
-		if d.spool, err = openSpool(d.account, math.MaxInt64); err == nil {
+		d.spool, err = openSpool(d.account, math.MaxInt64)
+		if err == nil {
 			err = d.spool.appendContent(d.data)
 		}
 		d.releaseMemory()
@@ -53,8 +54,11 @@ func (d *Document) ensureCapacity(length int) bool {
 	capacity, pinnedSize := max(length, 2*cap(d.data)), 0
 	if length <= MaxUnbudgetedDocument {
 		capacity = min(capacity, MaxUnbudgetedDocument)
-	} else if pinnedSize = capacity; !d.account.pin(pinnedSize) {
-		return false
+	} else {
+		pinnedSize = capacity
+		if !d.account.pin(pinnedSize) {
+			return false
+		}
 	}
 	grown := append(buffer.Get(capacity)[:0], d.data...)
 	d.releaseMemory()
@@ -89,7 +93,8 @@ func (d *Document) CopyTo(destination io.Writer) error {
 
 // Close frees the content.
 func (d *Document) Close() {
-	if d.releaseMemory(); d.spool != nil {
+	d.releaseMemory()
+	if d.spool != nil {
 		d.spool.Close()
 	}
 }

@@ -42,7 +42,8 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 		config.Sources[a.sources[index]].Open.Add(index)
 	}
 	for slot := range streams.Spare.All() {
-		if config.Sources[slot].RemainingOpens = protocol.MaxRequestsPerSlot; streams.Contacted.Contains(slot) {
+		config.Sources[slot].RemainingOpens = protocol.MaxRequestsPerSlot
+		if streams.Contacted.Contains(slot) {
 			config.Sources[slot].RemainingOpens = 1
 		}
 	}
@@ -57,7 +58,8 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 
 // Close implements object.Body.
 func (d *Download) Close() {
-	if d.Fetcher.Close(); d.successor != nil {
+	d.Fetcher.Close()
+	if d.successor != nil {
 		d.successor.Close()
 	}
 }
@@ -87,7 +89,8 @@ func newVerifyingConsumer(destination io.Writer, marker *protocol.Marker, length
 	var checksum uint64
 	return func(data []byte, isLast bool) error {
 		if length == marker.Size {
-			if checksum = crc64nvme.Update(checksum, data); isLast {
+			checksum = crc64nvme.Update(checksum, data)
+			if isLast {
 				if err := verifyChecksum(checksum, marker); err != nil {
 					return err
 				}

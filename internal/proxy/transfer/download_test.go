@@ -107,7 +107,8 @@ func generateScenario(seed uint64, indexCount int) *downloadScenario {
 	slots := random.Perm(protocol.SlotCount)
 	for pair := range random.IntN(1 + protocol.MaxUnavailableSlots) {
 		home, holder := &s.servers[slots[2*pair]], &s.servers[slots[2*pair+1]]
-		if holder.held |= home.held; random.IntN(2) == 0 {
+		holder.held |= home.held
+		if random.IntN(2) == 0 {
 			home.held = 0
 		}
 	}
@@ -121,7 +122,8 @@ func generateScenario(seed uint64, indexCount int) *downloadScenario {
 	applyFaults := func(addFault func(server *mockServer)) {
 		for _, slot := range random.Perm(protocol.SlotCount) {
 			previous := s.servers[slot]
-			if addFault(&s.servers[slot]); s.countReachableIndexes() < indexCount {
+			addFault(&s.servers[slot])
+			if s.countReachableIndexes() < indexCount {
 				s.servers[slot] = previous
 			}
 		}

@@ -124,7 +124,8 @@ func (e *Encoder) EncodePiece() error {
 
 // encodeThroughSpool holds no reserved memory while it waits for the body.
 func (e *Encoder) encodeThroughSpool() (err error) {
-	if e.releaseMemory(); e.spool == nil {
+	e.releaseMemory()
+	if e.spool == nil {
 		if e.spool, err = openSpool(e.account, protocol.DataFragmentCount*e.layout.GetFragmentSize()); err != nil {
 			return err
 		}

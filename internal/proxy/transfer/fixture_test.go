@@ -77,7 +77,8 @@ type downloadScenario struct {
 func newScenario() *downloadScenario {
 	s := &downloadScenario{}
 	for slot := range s.servers {
-		if s.servers[slot].held = 1 << slot; slot < protocol.DataFragmentCount {
+		s.servers[slot].held = 1 << slot
+		if slot < protocol.DataFragmentCount {
 			s.servers[slot] = mockServer{held: 1 << slot, requestCount: 1, isOpen: true, isReported: true}
 		}
 	}

@@ -183,7 +183,8 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 		p.acknowledged.Add(protocol.Slot(slot))
 	} else {
 		p.placements[slot] = 0
-		if p.failed.Add(protocol.Slot(slot)); reply.Status == protocol.StatusNoSpace {
+		p.failed.Add(protocol.Slot(slot))
+		if reply.Status == protocol.StatusNoSpace {
 			p.full.Add(protocol.Slot(slot))
 		}
 	}
@@ -274,9 +275,11 @@ func (p *pipeline) addSlotDelays(e *Encoder, all, ready *protocol.Placements, de
 		if all[slot] == ready[slot] {
 			continue
 		}
-		if p.delays[slot] += delay; p.delays[slot] > max(minDropDelay, time.Since(p.started)/2) {
+		p.delays[slot] += delay
+		if p.delays[slot] > max(minDropDelay, time.Since(p.started)/2) {
 			remaining := p.placements
-			if remaining[slot] = 0; e.AddSlowSlots(1<<slot) || remaining.SurvivesFourLosses() {
+			remaining[slot] = 0
+			if e.AddSlowSlots(1<<slot) || remaining.SurvivesFourLosses() {
 				p.placements = remaining
 			}
 		}

@@ -112,7 +112,8 @@ func (w *rangeWriter) writeFetch(data []byte) (err error) {
 	for len(data) > 0 && err == nil {
 		piece := data
 		if !isPinned {
-			if piece = w.copyToRelay(data); piece == nil {
+			piece = w.copyToRelay(data)
+			if piece == nil {
 				break
 			}
 		}
@@ -125,7 +126,8 @@ func (w *rangeWriter) writeFetch(data []byte) (err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.stallTimer.Stop()
-	if w.writeStart = (time.Time{}); w.hasStalled {
+	w.writeStart = (time.Time{})
+	if w.hasStalled {
 		w.dropFetches(0)
 		w.next, w.readAhead = w.offset, erasure.MaxChunkLength
 	} else {

@@ -52,7 +52,8 @@ func (e *Encoder) HasLeadingPieces() bool { return e.pipeline != nil }
 
 // AddSlowSlots adds slots to slowSlots, unless handoffs could then not make up for all of them. It reports whether slowSlots has grown.
 func (e *Encoder) AddSlowSlots(slots protocol.SlotSet) bool {
-	if slots |= e.slowSlots; e.WaitsForSlowSlots || slots == e.slowSlots || slots.Count() > protocol.MaxUnavailableSlots {
+	slots |= e.slowSlots
+	if e.WaitsForSlowSlots || slots == e.slowSlots || slots.Count() > protocol.MaxUnavailableSlots {
 		return false
 	}
 	e.slowSlots = slots
@@ -71,7 +72,8 @@ func (e *Encoder) Rewind(landed protocol.Placements, shouldDiscard bool) bool {
 	reader, writer := io.Pipe()
 	go func() {
 		err := download.WriteRange(writer, 0, download.marker.Size)
-		if download.Close(); shouldDiscard {
+		download.Close()
+		if shouldDiscard {
 			p.discardFragments()
 		}
 		writer.CloseWithError(err)

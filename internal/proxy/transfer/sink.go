@@ -118,7 +118,8 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 		layout := erasure.NewLayout(state.Marker)
 		a.Stripe = layout.GetFirstStripe()
 		size := fetch.GetStripeMemory(&a.Stripe)
-		if s.neededSize += size; s.spool == nil && s.budget.claimMemory(size) {
+		s.neededSize += size
+		if s.spool == nil && s.budget.claimMemory(size) {
 			a.Buffer = fetch.NewBuffer(a.Stripe)
 		}
 	}

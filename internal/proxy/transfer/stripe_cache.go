@@ -64,7 +64,8 @@ func (c *StripeCache) acceptsRange(length int64) bool { return c != nil && lengt
 func (c *StripeCache) joinFlight(id flightID) (_ *flight, isLeader bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isLeader = c.flights[id] == nil; isLeader {
+	isLeader = c.flights[id] == nil
+	if isLeader {
 		c.flights[id] = &flight{id, time.Now(), make(chan struct{})}
 	}
 	return c.flights[id], isLeader
@@ -126,7 +127,8 @@ func (r *CachedRange) WriteRange(destination io.Writer, offset, length int64) er
 	for _, piece := range r.pieces {
 		start := min(skipped, int64(len(piece)))
 		piece = piece[start:min(start+length, int64(len(piece)))]
-		if skipped, length = skipped-start, length-int64(len(piece)); len(piece) > 0 {
+		skipped, length = skipped-start, length-int64(len(piece))
+		if len(piece) > 0 {
 			if err := consume(piece, length == 0); err != nil {
 				return err
 			}

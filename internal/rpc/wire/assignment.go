@@ -36,7 +36,8 @@ func (r *Reader) ReadAssignment() (assignment protocol.Assignment) {
 		assignment.Nodes[slot] = r.readNodeID()
 	}
 	bits := protocol.SlotSet(r.ReadBounded("joining_slots", uint64(protocol.AllSlots|assignmentHasHistory)))
-	if assignment.Joining = bits & protocol.AllSlots; bits&assignmentHasHistory == 0 {
+	assignment.Joining = bits & protocol.AllSlots
+	if bits&assignmentHasHistory == 0 {
 		return assignment
 	}
 	history := new(protocol.HolderHistory)

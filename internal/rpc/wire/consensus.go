@@ -71,7 +71,8 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 		}
 	}
 	if flags&consensusHasGuarded != 0 {
-		if c.Guarded = r.ReadStateID().Version; c.Guarded.IsZero() {
+		c.Guarded = r.ReadStateID().Version
+		if c.Guarded.IsZero() {
 			r.Fail("guarded version has no data timestamp")
 		}
 	}
@@ -79,7 +80,8 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 		c.Reserved = r.readReservation()
 	}
 	if flags&consensusHasDecisions != 0 {
-		if c.Decisions = r.ReadString(protocol.MaxDecisionsLength); c.Decisions == "" {
+		c.Decisions = r.ReadString(protocol.MaxDecisionsLength)
+		if c.Decisions == "" {
 			r.Fail("consensus has an empty list of decisions")
 		}
 	}

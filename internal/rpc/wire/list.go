@@ -52,7 +52,8 @@ func (r *Reader) readSuffixes(tag fieldTag, prefix string) []string {
 		start := text.Len()
 		text.WriteString(prefix)
 		text.Write(r.ReadBytes(MaxKeyLength))
-		if keys[i] = text.String()[start:]; i > 0 && keys[i] <= keys[i-1] {
+		keys[i] = text.String()[start:]
+		if i > 0 && keys[i] <= keys[i-1] {
 			r.Fail("key=%q is out of order", keys[i])
 		}
 	}

@@ -44,7 +44,8 @@ var ErrMalformed = codec.ErrMalformed
 
 // GetMessageType returns the type of payload, or 0 if payload is empty.
 func GetMessageType(payload []byte) MessageType {
-	if payload = skipScheduling(payload); len(payload) == 0 {
+	payload = skipScheduling(payload)
+	if len(payload) == 0 {
 		return 0
 	}
 	return MessageType(payload[0])

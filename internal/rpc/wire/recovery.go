@@ -103,7 +103,8 @@ const (
 // AppendScanReply appends reply. A refusal ends after its assignment.
 func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 	buffer = AppendInstant(append(buffer, byte(MessageRecoveryScanReply), byte(reply.Status)), reply.Clock)
-	if buffer = AppendAssignment(buffer, &reply.Assignment); reply.Status != protocol.StatusOK {
+	buffer = AppendAssignment(buffer, &reply.Assignment)
+	if reply.Status != protocol.StatusOK {
 		return buffer
 	}
 	buffer = codec.AppendBool(append(buffer, byte(reply.ReplicaState)), reply.Rebuilding)
@@ -127,7 +128,8 @@ func AppendScanReply(buffer []byte, reply *protocol.ScanReply) []byte {
 		buffer = append(buffer, byte(scanReplyConsensus))
 		for i := range reply.Entries {
 			consensus := reply.Entries[i].Consensus
-			if buffer = codec.AppendBool(buffer, consensus != nil); consensus != nil {
+			buffer = codec.AppendBool(buffer, consensus != nil)
+			if consensus != nil {
 				buffer = appendConsensus(buffer, consensus)
 			}
 		}

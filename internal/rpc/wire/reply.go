@@ -118,7 +118,8 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 	if r.takeField(replyWallNanos) {
 		reply.WallNanos = r.ReadUint64()
 	}
-	if reply.LacksCopy = r.takeField(replyLacksCopy); r.takeField(replyDigest) {
+	reply.LacksCopy = r.takeField(replyLacksCopy)
+	if r.takeField(replyDigest) {
 		reply.Digest = protocol.Digest{Key: protocol.DigestKey{r.ReadUint64(), r.ReadUint64()}, Sum: r.ReadUint64()}
 	}
 	if r.takeField(replyConsensus) {

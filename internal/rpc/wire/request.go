@@ -70,7 +70,8 @@ func EstimateRequestSize(request *protocol.Request) int {
 	const otherFieldsSize = 768
 	values, size := &request.State.Values, otherFieldsSize
 	if c := request.Consensus; c != nil {
-		if size += len(c.Decisions); c.Proposal != nil {
+		size += len(c.Decisions)
+		if c.Proposal != nil {
 			values = &c.Proposal.State.Values
 		}
 	}
@@ -124,12 +125,14 @@ func DecodeAliasedRequest(payload []byte, request *protocol.Request) error {
 	}
 	request.NeedsWallClock = r.takeField(requestNeedsWallClock)
 	if r.takeField(requestAssignment) {
-		if request.Assignment = new(r.ReadAssignment()); request.Assignment.Epoch == 0 {
+		request.Assignment = new(r.ReadAssignment())
+		if request.Assignment.Epoch == 0 {
 			r.Fail("assignment has epoch=0")
 		}
 	}
 	request.AllowsDigest, request.Fetch.AcceptsCopy = r.takeField(requestAllowsDigest), r.takeField(requestAcceptsCopy)
-	if request.Fragment.HasCopy = r.takeField(requestHasCopy); request.Fragment.HasCopy {
+	request.Fragment.HasCopy = r.takeField(requestHasCopy)
+	if request.Fragment.HasCopy {
 		r.checkCopy(&request.Fragment)
 	}
 	request.IsDiskProbe = r.takeField(requestIsProbe)

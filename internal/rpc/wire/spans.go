@@ -52,7 +52,8 @@ func DecodeSpanRequest(payload []byte) ([]Span, error) {
 	for i := range spans {
 		span := &spans[i]
 		span.Key, span.Version = r.ReadString(MaxKeyLength), r.ReadVersionID()
-		if span.Marker = r.readMarker(nil); span.Marker == nil || span.Marker.Deleted {
+		span.Marker = r.readMarker(nil)
+		if span.Marker == nil || span.Marker.Deleted {
 			r.Fail("span has no live marker")
 		}
 		span.Index, span.Offset = r.ReadSlot(), int64(r.ReadBounded("span_offset", maxObjectSize))

@@ -59,7 +59,8 @@ func (b *BackgroundHash) Write(data []byte) (int, error) {
 			b.current, b.usedLength = blockPool.Get().(*block), 0
 		}
 		count := copy(b.current[b.usedLength:], rest)
-		if rest, b.usedLength = rest[count:], b.usedLength+count; b.usedLength == backgroundBlockSize {
+		rest, b.usedLength = rest[count:], b.usedLength+count
+		if b.usedLength == backgroundBlockSize {
 			b.queue <- b.current
 			b.current = nil
 		}

@@ -38,7 +38,8 @@ func Parse(document string) (*Configuration, error) {
 	if root.XMLName.Local != "LifecycleConfiguration" {
 		p.fail(s3err.MalformedXML, "the root element is %.64q, expected LifecycleConfiguration", root.XMLName.Local)
 	}
-	if p.checkChildren(&root, "Rule"); len(root.Children) == 0 || len(root.Children) > maxRuleCount {
+	p.checkChildren(&root, "Rule")
+	if len(root.Children) == 0 || len(root.Children) > maxRuleCount {
 		p.fail(s3err.MalformedXML, "Rule count %d is not between 1 and %d", len(root.Children), maxRuleCount)
 	}
 	configuration, ids := new(Configuration), map[string]bool{}
@@ -86,7 +87,8 @@ func (p *parser) parseSelection(e *element, rule *Rule) {
 	if (filter == nil) == (rule.Prefix == nil) {
 		p.fail(s3err.MalformedXML, "a Rule requires either Filter or Prefix")
 	}
-	if rule.predicates.Prefix = rule.Prefix; filter != nil {
+	rule.predicates.Prefix = rule.Prefix
+	if filter != nil {
 		rule.Filter, rule.predicates = p.parseFilter(filter)
 	}
 	predicates := &rule.predicates
@@ -104,7 +106,8 @@ func (p *parser) parseSelection(e *element, rule *Rule) {
 }
 
 func (p *parser) parseFilter(e *element) (*Filter, Predicates) {
-	if p.checkChildren(e, append([]string{"And"}, predicateNames...)...); len(e.Children) > 1 {
+	p.checkChildren(e, append([]string{"And"}, predicateNames...)...)
+	if len(e.Children) > 1 {
 		p.fail(s3err.MalformedXML, "Filter has %d elements; more than one predicate requires And", len(e.Children))
 	}
 	and := p.findChild(e, "And")
@@ -112,7 +115,8 @@ func (p *parser) parseFilter(e *element) (*Filter, Predicates) {
 		predicates := p.parsePredicates(e)
 		return &Filter{Predicates: predicates}, predicates
 	}
-	if p.checkChildren(and, predicateNames...); len(and.Children) == 0 {
+	p.checkChildren(and, predicateNames...)
+	if len(and.Children) == 0 {
 		p.fail(s3err.MalformedXML, "And has no predicate")
 	}
 	predicates := p.parsePredicates(and)
@@ -171,7 +175,8 @@ func (p *parser) parseExpiration(e *element) *Expiration {
 	expiration := &Expiration{Days: p.findInteger(e, "Days", 32, 1)}
 	if text := p.findText(e, "Date"); text != nil {
 		date, err := time.Parse(time.RFC3339, strings.TrimSpace(*text))
-		if date = date.UTC(); err != nil || date.Year() < 0 || date.Year() > 9999 {
+		date = date.UTC()
+		if err != nil || date.Year() < 0 || date.Year() > 9999 {
 			p.fail(s3err.MalformedXML, "Date %.64q is not a time in the format of RFC 3339", *text)
 		} else if date.Unix()%secondsPerDay != 0 || date.Nanosecond() != 0 {
 			p.fail(s3err.InvalidArgument, "Date %.64q must be at midnight UTC", *text)

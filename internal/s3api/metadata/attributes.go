@@ -83,7 +83,8 @@ func DecodeAttributes(encoded string) (Attributes, error) {
 	}
 	a.IsComposite, a.PartCount = rest[0] == 1, int(binary.BigEndian.Uint16([]byte(rest[1:3])))
 	copy(a.UploadDigest[:], rest[3:])
-	if a.PartSizes = rest[multipartLength:]; encoded[0] == partChecksumsVersion {
+	a.PartSizes = rest[multipartLength:]
+	if encoded[0] == partChecksumsVersion {
 		a.PartSizes, err = cutChecksums(a.PartSizes, a.PartCount, &a.PartChecksums)
 	}
 	return a, err

@@ -86,7 +86,8 @@ func DecodeHeaders(encoded string) (Headers, error) {
 	milliseconds := int64(binary.BigEndian.Uint64([]byte(encoded[1:9])) << 8 >> 8)
 	h := Headers{LastModified: time.UnixMilli(milliseconds).UTC(), AmbiguousSeconds: encoded[1], Lines: encoded[9:]}
 	var checksumRegister string
-	if h.Lines, checksumRegister, _ = strings.Cut(h.Lines, object.ChecksumSeparator); checksumRegister != "" {
+	h.Lines, checksumRegister, _ = strings.Cut(h.Lines, object.ChecksumSeparator)
+	if checksumRegister != "" {
 		var date time.Time
 		checksumRegister, date = object.SplitDate(checksumRegister)
 		h = h.replaceModification(h.GetModification().AdvanceTo(date.Truncate(time.Millisecond).UTC()))

@@ -37,7 +37,8 @@ const maxPartChecksumBytes = 4 << 10
 func JoinPartChecksums(checksums []checksum.Value) checksum.Value {
 	var digests []byte
 	for _, value := range checksums {
-		if digests = append(digests, value.Digest...); value.Algorithm != checksums[0].Algorithm || len(digests) > maxPartChecksumBytes {
+		digests = append(digests, value.Digest...)
+		if value.Algorithm != checksums[0].Algorithm || len(digests) > maxPartChecksumBytes {
 			return checksum.Value{}
 		}
 	}
@@ -72,7 +73,8 @@ func (a *Attributes) LocatePart(partNumber int, objectSize int64) (offset, lengt
 			run[field], runs = int64(value), runs[width:]
 		}
 		count, size := run[0], run[1]
-		if offset += min(index, count) * size; index >= count {
+		offset += min(index, count) * size
+		if index >= count {
 			index -= count
 		} else if offset < 0 || size < 0 || size > objectSize-offset {
 			return 0, 0, ErrCorrupt

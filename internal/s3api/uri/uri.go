@@ -18,7 +18,8 @@ type Query []Parameter
 func AppendQuery(query Query, rawQuery string) (Query, error) {
 	for rawQuery != "" {
 		var pair string
-		if pair, rawQuery, _ = strings.Cut(rawQuery, "&"); pair == "" {
+		pair, rawQuery, _ = strings.Cut(rawQuery, "&")
+		if pair == "" {
 			continue
 		}
 		rawName, rawValue, _ := strings.Cut(pair, "=")

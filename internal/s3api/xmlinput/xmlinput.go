@@ -48,7 +48,8 @@ func (t *limitedTokens) Token() (xml.Token, error) {
 	token, err := t.decoder.RawToken()
 	switch token := token.(type) {
 	case xml.StartElement:
-		if t.childCounts[t.depth]++; t.childCounts[t.depth] > maxChildCount {
+		t.childCounts[t.depth]++
+		if t.childCounts[t.depth] > maxChildCount {
 			return nil, fmt.Errorf("an element has more than %d child elements", maxChildCount)
 		}
 		t.depth++

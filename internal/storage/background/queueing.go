@@ -59,7 +59,8 @@ func (m *queueingMeter) getTargetDelay() time.Duration {
 func (m *queueingMeter) claimProbe(now time.Time) (isDue bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.lastWork, isDue = now, min(now.Sub(m.sampled), now.Sub(m.claimed)) >= probeInterval; isDue {
+	m.lastWork, isDue = now, min(now.Sub(m.sampled), now.Sub(m.claimed)) >= probeInterval
+	if isDue {
 		m.claimed = now
 	}
 	return isDue
@@ -75,7 +76,8 @@ func (m *queueingMeter) recordProbe(roundTrip time.Duration, now time.Time) {
 	m.baseRoundTrip, m.sampled = min(m.baseRoundTrip+elapsed/baseDriftDivisor, roundTrip), now
 	if now.Sub(m.lastWork) > idleTime {
 		// The first probe also connects.
-		if m.idleSamples++; m.idleSamples == 2 {
+		m.idleSamples++
+		if m.idleSamples == 2 {
 			m.idleRoundTrip = roundTrip
 		} else if roundTrip < m.idleRoundTrip {
 			m.idleRoundTrip -= (m.idleRoundTrip - roundTrip) / 2

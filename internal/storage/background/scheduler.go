@@ -108,7 +108,8 @@ type Scheduler struct {
 func NewScheduler(timing protocol.Timing, slotCount int) *Scheduler {
 	s := &Scheduler{rateLimit: newRateLimit(), timing: timing, started: time.Now(), sampled: time.Now(), congestion: congestionControl{timing: timing}}
 	for class, policy := range policies {
-		if s.semaphores[class].free = policy.maxTasks; policy.scalesWithSlots {
+		s.semaphores[class].free = policy.maxTasks
+		if policy.scalesWithSlots {
 			s.semaphores[class].free *= min(max(slotCount/slotsPerMultiple, 1), maxMultiple)
 		}
 	}
@@ -237,7 +238,8 @@ func (s *Scheduler) RecordLoad(requestCount uint64) {
 func (s *Scheduler) RecordScan(isProbe bool, latencies []time.Duration) {
 	slices.Sort(latencies)
 	median, now := latencies[(len(latencies)-1)/2], time.Now()
-	if s.congestion.recordScan(median, now); isProbe {
+	s.congestion.recordScan(median, now)
+	if isProbe {
 		s.queueing.recordProbe(median, now)
 	}
 }

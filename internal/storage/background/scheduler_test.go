@@ -77,7 +77,8 @@ func TestWorkYieldsOnlyWhileClientRequestsQueue(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newTestScheduler()
-			if time.Sleep(time.Second); test.hasClients {
+			time.Sleep(time.Second)
+			if test.hasClients {
 				s.RecordLoad(2 * minClientRate)
 			}
 			s.RecordWork()

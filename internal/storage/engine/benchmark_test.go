@@ -124,7 +124,8 @@ func (d *loadDriver) startTagUpdate(keyIndex int) {
 
 func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
 	d := w.driver
-	if d.noteError(err); !w.isLanded {
+	d.noteError(err)
+	if !w.isLanded {
 		w.isLanded = true
 		d.noteError(d.latency.RecordValue(time.Since(w.started).Microseconds()))
 		d.submit(w.keyIndex, &protocol.Mutation{Kind: protocol.MutationCommit, State: w.state}, nil, w)
@@ -274,7 +275,8 @@ func BenchmarkRawDisk(b *testing.B) {
 	data := generateBytes(protocol.VersionID{}, 0, 1<<20)
 	b.SetBytes(int64(len(data)))
 	for piece := 0; b.Loop(); piece++ {
-		if _, err = file.Write(data); err == nil && piece%16 == 15 {
+		_, err = file.Write(data)
+		if err == nil && piece%16 == 15 {
 			err = file.Sync()
 		}
 		require.NoError(b, err)

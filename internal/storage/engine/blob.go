@@ -89,7 +89,8 @@ func (s *Store) pinBlob(id logrecord.BlobID) (*blob, error) {
 		if err != nil {
 			return nil, err
 		}
-		if b = s.blobs[id]; b == nil && durable == s.checkpointer.getDurableGeneration() {
+		b = s.blobs[id]
+		if b == nil && durable == s.checkpointer.getDurableGeneration() {
 			b = loaded
 		}
 	}
@@ -127,7 +128,8 @@ func (cp *checkpointer) markBlobDirty(b *blob) {
 }
 
 func (s *Store) setRelease(id logrecord.BlobID, r release) {
-	if s.releases[id] = r; r.count == 0 {
+	s.releases[id] = r
+	if r.count == 0 {
 		delete(s.releases, id)
 	}
 	s.checkpointer.dirty.releases[id] = struct{}{}

@@ -60,7 +60,8 @@ func TestOpenFragmentsDoNotKeepTheirSegments(t *testing.T) {
 	options.SegmentBytes = 1 << 20
 	s, readers := openStore(t, options), make(map[uint64]*FragmentReader)
 	for number := uint64(1); number <= readerCount*overwriteCount; number++ {
-		if writeVersion(t, s, "key", number, fragmentBytes); number%overwriteCount == 1 {
+		writeVersion(t, s, "key", number, fragmentBytes)
+		if number%overwriteCount == 1 {
 			readers[number] = openVersion(t, s, "key", number)
 		}
 	}
@@ -98,7 +99,8 @@ func TestAbandonedUploadIsFreed(t *testing.T) {
 	for _, cause := range []string{"timeout", "crash", "crash after a checkpoint"} {
 		fileSystem := vfs.NewCrashableMem()
 		options := newTestOptions(fileSystem)
-		if options.UploadTimeout = time.Millisecond; cause != "timeout" {
+		options.UploadTimeout = time.Millisecond
+		if cause != "timeout" {
 			options = newManualOptions(fileSystem)
 		}
 		s := openStore(t, options)

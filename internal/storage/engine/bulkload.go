@@ -80,7 +80,8 @@ func (s *Store) loadGroup(source *BulkSource, first int, loader *stateLoader) er
 		}
 		s.releaseOperation(o)
 	}
-	if s.advancePosition(logrecord.Position{Segment: s.committer.log.active.id, Offset: s.committer.log.offset}); int64(s.committer.log.offset) >= s.options.SegmentBytes {
+	s.advancePosition(logrecord.Position{Segment: s.committer.log.active.id, Offset: s.committer.log.offset})
+	if int64(s.committer.log.offset) >= s.options.SegmentBytes {
 		s.sealSegment(&s.committer.log)
 	}
 	return nil

@@ -77,7 +77,8 @@ func (e *entry) updateCost() int64 {
 		size += capacity * int(unsafe.Sizeof(protocol.Fragment{}))
 	}
 	if c := e.state.Consensus; c != nil {
-		if size += int(unsafe.Sizeof(*c)) + len(c.Decisions); c.Proposal != nil {
+		size += int(unsafe.Sizeof(*c)) + len(c.Decisions)
+		if c.Proposal != nil {
 			size += int(unsafe.Sizeof(*c.Proposal)) + getStateBytes(&c.Proposal.State)
 		}
 	}

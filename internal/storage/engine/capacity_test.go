@@ -113,7 +113,8 @@ func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 		var err error
 		waitUntil(t, "compaction", func() bool {
 			key := object.FormatLogKey(sequence)
-			if err = landInPieces(d.Store, key, 1, 100, MaxPieceBytes); err == nil {
+			err = landInPieces(d.Store, key, 1, 100, MaxPieceBytes)
+			if err == nil {
 				err = d.Apply(key, testPartition, newCommit(1), nil)
 			}
 			return !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "until compaction has freed a segment")
@@ -176,7 +177,8 @@ func TestRetiredFragmentsSurviveCompactionOfAFullDisk(t *testing.T) {
 	retired := make(map[int]uint64)
 	// The padding of the groups exceeds the free space, so segments are freed within the grace period.
 	for index := range keyCount {
-		if require.NoError(t, d.writeKey(index)); index%stride == 0 {
+		require.NoError(t, d.writeKey(index))
+		if index%stride == 0 {
 			retired[index] = d.lastVersion
 			require.NoError(t, d.writeKey(index))
 		}

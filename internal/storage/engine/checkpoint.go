@@ -65,7 +65,8 @@ func (b *keyBatch) putEntry(e *entry) {
 }
 
 func (c *checkpoint) putCount(table byte, id, count uint64) {
-	if c.value = c.value[:0]; count != 0 {
+	c.value = c.value[:0]
+	if count != 0 {
 		c.value = codec.AppendUvarint(c.value, count)
 	}
 	c.Put(indexdb.FormatNumericKey(table, id), c.value)

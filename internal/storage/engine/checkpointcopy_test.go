@@ -29,7 +29,8 @@ func TestRebuildWithoutTheIndexLosesNoChange(t *testing.T) {
 			next := expected.generateStep(random, &clock)
 			expected.apply(next)
 			require.NoError(t, runStep(s, next))
-			if waitForBarrier(t, s); stepIndex == round%30 {
+			waitForBarrier(t, s)
+			if stepIndex == round%30 {
 				requestCheckpoint(t, s)
 			}
 		}
@@ -63,7 +64,8 @@ func requireRebuiltModel(t *testing.T, rebuilt *Store, expected *model) {
 	}
 	for _, m := range []*model{expected, actual} {
 		for key, state := range m.states {
-			if state.Fragments, state.Complete, state.Confirmed = nil, false, state.State.ID; state.IsEmpty() {
+			state.Fragments, state.Complete, state.Confirmed = nil, false, state.State.ID
+			if state.IsEmpty() {
 				delete(m.states, key)
 			}
 		}
@@ -136,7 +138,8 @@ func TestRebuildOfAFullDiskSurvivesACrashAtEveryFileOperation(t *testing.T) {
 		expected.apply(next)
 		require.NoError(t, runStep(s, next))
 		// Each boot begins a file of the state log.
-		if waitForBarrier(t, s); stepIndex >= 396 {
+		waitForBarrier(t, s)
+		if stepIndex >= 396 {
 			require.NoError(t, s.Close())
 		}
 	}

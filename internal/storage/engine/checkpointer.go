@@ -126,7 +126,8 @@ func (cp *checkpointer) run() {
 	// The first checkpoint records this boot, so that its positions can be resolved after a crash.
 	for isDue := cp.getDurableGeneration() == 0; isDue || cp.waitUntilDue(); isDue = false {
 		err := cp.writeCheckpoint()
-		if cp.isFailing.Store(err != nil); err != nil {
+		cp.isFailing.Store(err != nil)
+		if err != nil {
 			cp.store.logFailure("checkpoint failed", err)
 		}
 	}
@@ -226,7 +227,8 @@ func (cp *checkpointer) beginCheckpoint() {
 		c.putCount(indexdb.TableSegment, g.id, uint64(g.liveBytes))
 	}
 	for _, b := range c.blobs {
-		if c.value = c.value[:0]; b.referenceCount != 0 {
+		c.value = c.value[:0]
+		if b.referenceCount != 0 {
 			c.value = appendBlob(c.value, b)
 		}
 		c.Put(indexdb.FormatNumericKey(indexdb.TableBlob, uint64(b.id)), c.value)

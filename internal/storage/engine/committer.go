@@ -75,7 +75,8 @@ func (c *committer) run() {
 		for remaining := batch; !remaining.isEmpty(); {
 			length := getGroupLength(remaining.operations)
 			group := remaining
-			if group.operations = remaining.operations[:length]; length != len(remaining.operations) {
+			group.operations = remaining.operations[:length]
+			if length != len(remaining.operations) {
 				group.number--
 			}
 			c.commitGroup(group)
@@ -195,7 +196,8 @@ func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) e
 	if err == nil {
 		err = c.appendGroup(appliedRecords, operations)
 	}
-	if c.isFailing.Store(err != nil); err != nil {
+	c.isFailing.Store(err != nil)
+	if err != nil {
 		return err
 	}
 	s.counters.commitCount.Add(1)
@@ -221,7 +223,8 @@ func (c *committer) applyGroup(operations []*operation, writeErr error) (flusher
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState
 		if o.needsRecord() {
-			if o.err = writeErr; writeErr == nil {
+			o.err = writeErr
+			if writeErr == nil {
 				state = s.applyOperation(o, now)
 			}
 		}

@@ -128,7 +128,8 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 	move := recordMove{source: location}
 	c.group, move.destination = w.appendRecord(c.group, encoded)
 	logrecord.BindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
-	if c.moves = append(c.moves, move); len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
+	c.moves = append(c.moves, move)
+	if len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
 		return move.destination, nil
 	}
 	return move.destination, c.flush()
@@ -137,7 +138,8 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 // flush writes the copies, and then makes them the live records.
 func (c *compaction) flush() error {
 	s, w, moves := c.store, &c.store.compactor.output, c.moves
-	if c.moves = moves[:0]; len(moves) == 0 {
+	c.moves = moves[:0]
+	if len(moves) == 0 {
 		return nil
 	}
 	s.delayCopies(int64(len(c.group)))
@@ -154,8 +156,10 @@ func (c *compaction) flush() error {
 		o.location = move.destination
 		ahead.Advance(group[o.location.Offset-start:])
 		err := o.Decode(group[o.location.Offset-start:][:o.location.Length])
-		if o.MovedFrom = move.source; err == nil && (o.Kind != logrecord.KindFragment || !s.compactor.moveTableFragment(&o)) {
-			if err = s.loadDependencies(&o); err == nil {
+		o.MovedFrom = move.source
+		if err == nil && (o.Kind != logrecord.KindFragment || !s.compactor.moveTableFragment(&o)) {
+			err = s.loadDependencies(&o)
+			if err == nil {
 				s.applyOperation(&o, s.getUptime())
 			}
 			s.unpinDependencies(&o)

@@ -68,7 +68,8 @@ func (co *compactor) maintain(now time.Duration) (hasProgressed, isWaiting bool)
 	victim, isPostponed := co.chooseVictim(now, isIdle)
 	if victim != nil {
 		err := co.compactSegment(victim)
-		if hasProgressed = err == nil; err != nil && !s.isClosed.Load() {
+		hasProgressed = err == nil
+		if err != nil && !s.isClosed.Load() {
 			s.logFailure("compaction failed", err)
 		}
 	}

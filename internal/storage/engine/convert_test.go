@@ -28,7 +28,8 @@ func newUnconvertedStore(t *testing.T) (*vfs.MemFS, *model) {
 		next := expected.generateStep(random, &clock)
 		expected.apply(next)
 		require.NoError(t, runStep(s, next))
-		if waitForBarrier(t, s); stepIndex == 250 {
+		waitForBarrier(t, s)
+		if stepIndex == 250 {
 			requestCheckpoint(t, s)
 		}
 	}
@@ -45,7 +46,8 @@ func newUnconvertedStore(t *testing.T) (*vfs.MemFS, *model) {
 	batch := indexdb.Batch{ClearedTables: []byte{indexdb.TableListable, indexdb.TableUnlisted, indexdb.TableUsage}}
 	for number := range modelKeyCount {
 		item, summary, err := s.readItem(formatModelKey(number))
-		if require.NoError(t, err); summary.Exists() {
+		require.NoError(t, err)
+		if summary.Exists() {
 			table := map[bool]byte{true: formerTableListable, false: formerTableUnlisted}[summary.IsListable]
 			batch.Put(indexdb.AppendKey(nil, table, item.Key), statelog.AppendKeyState(nil, s.states.Log.Boots, &item.State, &summary))
 		}

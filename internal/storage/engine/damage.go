@@ -68,7 +68,8 @@ func (s *Store) CheckWrites() error {
 		_, err = file.WriteAt(make([]byte, diskio.BlockBytes), 0)
 		err = errors.Join(err, file.SyncData(), file.Close())
 	}
-	if s.committer.isFailing.Store(err != nil); err != nil {
+	s.committer.isFailing.Store(err != nil)
+	if err != nil {
 		return fmt.Errorf("write %s: %w", probeFileName, err)
 	}
 	if s.capacity.checkFreeSpace().isFull {

@@ -78,7 +78,8 @@ func TestBitFlipIsDetected(t *testing.T) {
 		next := expected.generateStep(random, &clock)
 		expected.apply(next)
 		require.NoError(t, runStep(s, next))
-		if waitForBarrier(t, s); stepIndex == 50 || stepIndex == 100 {
+		waitForBarrier(t, s)
+		if stepIndex == 50 || stepIndex == 100 {
 			requestCheckpoint(t, s)
 		}
 	}

@@ -27,7 +27,8 @@ func (s *Store) findSettled(key string) (sum uint64, index protocol.Slot, flags 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if e := shard.table.find(hash, key); e != nil {
-		if isFound = e.state.IsSettled(); isFound {
+		isFound = e.state.IsSettled()
+		if isFound {
 			sum, index = s.states.DigestKey.ComputeDigest(key, &e.state.State.ID), e.state.Fragments[0].Index
 		}
 		return sum, index, e.summary.GetFilterFlags(), isFound

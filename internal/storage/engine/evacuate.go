@@ -42,7 +42,8 @@ func (co *compactor) findEvacuableSegment(now time.Duration) (*segment, map[prot
 		}
 		readers, openBytes := make(map[protocol.Location][]*FragmentReader), int64(0)
 		for reader, location := range g.readers {
-			if readers[location] = append(readers[location], reader); len(readers[location]) == 1 {
+			readers[location] = append(readers[location], reader)
+			if len(readers[location]) == 1 {
 				openBytes += int64(diskio.AlignToBlock(logrecord.GroupHeaderBytes + location.Length))
 			}
 		}

@@ -32,7 +32,8 @@ func (c *committer) separateFragments(operations []*operation) error {
 	}
 	group := w.beginGroup()
 	for index, o := range operations {
-		if prefetchRecords(operations[index:]); o.needsRecord() && o.HasFragmentBytes() {
+		prefetchRecords(operations[index:])
+		if o.needsRecord() && o.HasFragmentBytes() {
 			group, o.location = w.appendRecord(group, o.encoded)
 			o.isSeparated = true
 		}
@@ -67,7 +68,8 @@ func (op *opener) resolveReferences(operations []*operation) (resolved []*operat
 		}
 		target := o.Target
 		// A rebuild scans the segments that remain of the fragment log.
-		if op.store.releaseOperation(o); op.isRebuilding {
+		op.store.releaseOperation(o)
+		if op.isRebuilding {
 			continue
 		}
 		if o, err = op.readTarget(target); err != nil {
@@ -87,7 +89,8 @@ func (op *opener) resolveReferences(operations []*operation) (resolved []*operat
 func (op *opener) readTarget(target protocol.Location) (o *operation, err error) {
 	reader := &op.targetReader
 	err = op.withSegmentFile(target.Segment, func(file vfs.File) error {
-		if reader.File = file; reader.Segment != target.Segment {
+		reader.File = file
+		if reader.Segment != target.Segment {
 			reader.Segment, reader.Window = target.Segment, reader.Window[:0]
 		}
 		encoded, err := reader.Read(target.Offset, target.Length)

@@ -89,7 +89,8 @@ func (c *checkpointRecord) encode() []byte {
 func (c *checkpointRecord) decode(value []byte) error {
 	reader := diskformat.NewReader(value)
 	c.position = appliedPosition{logrecord.Position{Segment: reader.ReadUint64(), Offset: reader.ReadUvarint32()}, reader.ReadBool()}
-	if c.boots = make([]Position, reader.ReadCount("boot_count", maxBootCount+1)); len(c.boots) == 0 {
+	c.boots = make([]Position, reader.ReadCount("boot_count", maxBootCount+1))
+	if len(c.boots) == 0 {
 		reader.Fail("boot_count=0")
 	}
 	for index := range c.boots {

@@ -73,7 +73,8 @@ func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, erro
 	}
 	for _, table := range tables {
 		var iterator *indexdb.Iterator
-		if iterator, i.err = s.index.NewIterator([]byte{table}, []byte{table + 1}); i.err != nil {
+		iterator, i.err = s.index.NewIterator([]byte{table}, []byte{table + 1})
+		if i.err != nil {
 			break
 		}
 		iterator.Table = table
@@ -99,8 +100,10 @@ func (i *KeyIterator) Seek(start string) {
 	isForward := i.lowerBound != "" && start >= i.lowerBound
 	i.lowerBound, i.seekKey = start, indexKey
 	for _, iterator := range i.tables {
-		if i.err = errors.Join(i.err, iterator.GetError()); i.err == nil {
-			if indexKey[0] = iterator.Table; !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
+		i.err = errors.Join(i.err, iterator.GetError())
+		if i.err == nil {
+			indexKey[0] = iterator.Table
+			if !isForward || iterator.Valid() && string(iterator.Key()) < string(indexKey) {
 				iterator.SeekGE(indexKey)
 			}
 		}

@@ -94,7 +94,8 @@ func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) [
 		group, _ = w.appendRecord(group, encoded)
 	}
 	for index, o := range operations {
-		if prefetchRecords(operations[index:]); o.isSeparated {
+		prefetchRecords(operations[index:])
+		if o.isSeparated {
 			group = w.appendReference(group, o.location)
 		} else if o.needsRecord() {
 			group, o.location = w.appendRecord(group, o.encoded)
@@ -167,7 +168,8 @@ func (s *Store) beginSegment(w *logWriter) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.space.registerSegment(g)
-	if w.active, w.offset = g, 0; w == &s.committer.log {
+	w.active, w.offset = g, 0
+	if w == &s.committer.log {
 		w.previous = s.applied.Position
 	}
 	return nil
@@ -180,7 +182,8 @@ func (s *Store) sealSegment(w *logWriter) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if w.active.isActive = false; w == &s.committer.log {
+	w.active.isActive = false
+	if w == &s.committer.log {
 		s.applied.isSealed = true
 	}
 	// The segment can be freed only after a checkpoint whose position is past it.

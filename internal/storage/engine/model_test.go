@@ -119,7 +119,8 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 
 func (m *model) apply(next step) {
 	if next.mutation == nil {
-		if m.named[next.key] = next.value; next.value == "" {
+		m.named[next.key] = next.value
+		if next.value == "" {
 			delete(m.named, next.key)
 		}
 		return
@@ -127,7 +128,8 @@ func (m *model) apply(next step) {
 	if m.states[next.key] == nil {
 		m.states[next.key] = new(protocol.KeyState)
 	}
-	if m.states[next.key].Apply(next.mutation, nil); m.states[next.key].IsEmpty() {
+	m.states[next.key].Apply(next.mutation, nil)
+	if m.states[next.key].IsEmpty() {
 		delete(m.states, next.key)
 	}
 }
@@ -333,7 +335,8 @@ func runModel(t *testing.T, random *rand.Rand) {
 				require.NoError(t, batch.wait())
 			}
 			expected.apply(next)
-			if next.submit(s, &batch); next.isConfirm() {
+			next.submit(s, &batch)
+			if next.isConfirm() {
 				waitForBarrier(t, s)
 			}
 		}

@@ -53,7 +53,8 @@ func (s *Store) ListRecords(prefix string) iter.Seq2[string, []byte] {
 // setNamedRecord requires Store.mutex.
 func (s *Store) setNamedRecord(name string, value []byte) {
 	name = strings.Clone(name)
-	if s.named[name] = bytes.Clone(value); len(value) == 0 {
+	s.named[name] = bytes.Clone(value)
+	if len(value) == 0 {
 		delete(s.named, name)
 	}
 	s.checkpointer.dirty.named[name] = struct{}{}

@@ -65,7 +65,8 @@ func openStopped(options Options) (*Store, error) {
 		s, err = recoverStore(options, root, &holePuncher{offsets: make(map[uint64]uint32)})
 	}
 	if errors.Is(err, ErrIndexDamaged) {
-		if err = restartRebuild(root, err); err == nil {
+		err = restartRebuild(root, err)
+		if err == nil {
 			s, err = recoverStore(options, root, nil)
 		}
 	}

@@ -100,7 +100,8 @@ func (op *opener) loadState() error {
 	}
 	switch {
 	case op.isRebuilding && header.states != nil:
-		if err = s.states.Load(*header.states, s.keyCounts[FilterAll]); err == nil {
+		err = s.states.Load(*header.states, s.keyCounts[FilterAll])
+		if err == nil {
 			err = op.salvageMarkers()
 		}
 	case op.isRebuilding:

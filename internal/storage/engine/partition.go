@@ -83,7 +83,8 @@ func (e *entry) unlinkChange() {
 	last := len(p.changes) - 1
 	p.changes[last].entry.changeIndex = e.changeIndex
 	p.changes[e.changeIndex], p.changes[last] = p.changes[last], recentChange{}
-	if p.changes, e.changeList = p.changes[:last], nil; last == 0 {
+	p.changes, e.changeList = p.changes[:last], nil
+	if last == 0 {
 		p.changes = nil
 	}
 }

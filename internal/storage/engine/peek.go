@@ -15,7 +15,8 @@ func (i *KeyIterator) PeekKey() (string, bool) {
 // ViewKey is ReadItem without an allocation. visit has the restrictions of Store.TryView.
 func (i *KeyIterator) ViewKey(key string, visit func(protocol.PartitionID, *protocol.KeyState)) {
 	const stepsPerRead = 2
-	if i.slice.advance(stepsPerRead); i.err != nil {
+	i.slice.advance(stepsPerRead)
+	if i.err != nil {
 		return
 	}
 	visitIfVisible := func(summary statelog.Summary, state *protocol.KeyState) {
@@ -26,10 +27,12 @@ func (i *KeyIterator) ViewKey(key string, visit func(protocol.PartitionID, *prot
 	shard, hash := i.store.findShard(key)
 	var stored statelog.StoredState
 	isRead := false
-	if shard.mutex.Lock(); shard.table.find(hash, key) == nil {
+	shard.mutex.Lock()
+	if shard.table.find(hash, key) == nil {
 		stored, isRead = i.store.tryReadState(shard, hash, key, &i.view)
 	}
-	if shard.mutex.Unlock(); isRead {
+	shard.mutex.Unlock()
+	if isRead {
 		visitIfVisible(stored.Summary, &i.view.State)
 	} else {
 		i.err = i.store.loadEntry(key, false, func(e *entry) { visitIfVisible(e.summary, &e.state) })

@@ -31,7 +31,8 @@ func (a *stateAddresses) update(state *protocol.State) {
 }
 
 func storeAddress(target *atomic.Uintptr, pointer unsafe.Pointer) (isChanged bool) {
-	if isChanged = target.Load() != uintptr(pointer); isChanged {
+	isChanged = target.Load() != uintptr(pointer)
+	if isChanged {
 		target.Store(uintptr(pointer))
 	}
 	return isChanged
@@ -64,7 +65,8 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 		}
 		for index, hash := range hashes[:len(chunk)] {
 			shard := &s.cache.shards[hash%shardCount]
-			if entries[index] = shard.table.findCandidate(hash); entries[index] == nil {
+			entries[index] = shard.table.findCandidate(hash)
+			if entries[index] == nil {
 				tables[index].PrefetchEntry(statelog.GetFingerprint(hash))
 			} else if chunk[index].IsChange {
 				prefetch.OwnValue(entries[index])

@@ -45,7 +45,8 @@ func (s *Store) loadDependencies(o *operation) (err error) {
 	case s.isRebuilding():
 	case o.BelongsToBlob() && (o.PieceOffset != 0 || o.IsMove()):
 		// A blob that does not exist yet may be begun by an earlier piece of the same group.
-		if _, err = s.pinBlobFor(o, o.BlobID); errors.Is(err, ErrNotFound) {
+		_, err = s.pinBlobFor(o, o.BlobID)
+		if errors.Is(err, ErrNotFound) {
 			return nil
 		}
 	case o.Kind == logrecord.KindComposition:

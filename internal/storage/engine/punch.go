@@ -36,7 +36,8 @@ func (op *opener) lacksCheckpointSpace() bool {
 func (op *opener) startPuncher() {
 	s := op.store
 	s.measureIndex()
-	if op.puncher.err = s.states.Log.PunchFailedAppends(s.states.Committed.End); op.puncher.err != nil {
+	op.puncher.err = s.states.Log.PunchFailedAppends(s.states.Committed.End)
+	if op.puncher.err != nil {
 		s.logFailure("cannot deallocate the garbage of the state log", op.puncher.err)
 	}
 	op.punchSegments(false)
@@ -50,7 +51,8 @@ func (op *opener) advancePuncher(isFinal bool) {
 	if p == nil || p.err != nil || s.recovery.Damage != nil || !isFinal && s.capacity.checkpointBytes.Load() < s.capacity.disk.Load().availableBytes {
 		return
 	}
-	if p.err = s.checkpointer.writeCheckpoint(); p.err != nil {
+	p.err = s.checkpointer.writeCheckpoint()
+	if p.err != nil {
 		s.checkpointer.isFailing.Store(true)
 		s.logFailure("cannot free space for a checkpoint", p.err)
 		return
@@ -68,7 +70,8 @@ func (op *opener) punchSegments(isReplayed bool) {
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.fileBytes-b.liveBytes, a.fileBytes-a.liveBytes) })
 	for _, g := range segments[:min(len(segments), maxPunchedSegmentCount)] {
-		if s.capacity.checkFreeSpace(); p.err != nil || s.capacity.getReleasableBytes() > 0 {
+		s.capacity.checkFreeSpace()
+		if p.err != nil || s.capacity.getReleasableBytes() > 0 {
 			break
 		}
 		p.err = diskio.WithPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
@@ -115,7 +118,8 @@ func (op *opener) punchGroup(file vfs.File, reader *logrecord.GroupReader, heade
 				return err
 			}
 		}
-		if hasLiveRecord = hasLiveRecord || isLive; !isLive {
+		hasLiveRecord = hasLiveRecord || isLive
+		if !isLive {
 			holes = append(holes, hole{diskio.AlignToBlock(location.Offset + logrecord.HeaderBytes), (location.Offset + location.Length) &^ (diskio.BlockBytes - 1)})
 		}
 	}

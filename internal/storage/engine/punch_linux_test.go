@@ -95,7 +95,8 @@ func checkRecoveryWithoutSpace(t *testing.T, hasFailedAppend bool) {
 
 	disk.capacityBytes.Store(1 << 30)
 	for _, rebuilds := range []bool{false, true} {
-		if require.NoError(t, s.Close()); rebuilds {
+		require.NoError(t, s.Close())
+		if rebuilds {
 			require.NoError(t, requestRebuild(s.root, errors.New("test")))
 		}
 		s = openStore(t, options)

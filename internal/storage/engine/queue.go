@@ -184,7 +184,8 @@ func (q *operationQueue) take(spare queuedBatch) queuedBatch {
 	defer q.mutex.Unlock()
 	batch := q.queuedBatch
 	q.queuedBatch, q.isUrgent = queuedBatch{batch.number + 1, spare.appliedRecords[:0], spare.operations[:0]}, false
-	if q.byteCount -= int64(len(batch.appliedRecords)); q.byteCount > logrecord.TargetGroupBytes {
+	q.byteCount -= int64(len(batch.appliedRecords))
+	if q.byteCount > logrecord.TargetGroupBytes {
 		batch.operations = q.deferBulkUploads(batch.operations)
 		q.isUrgent = !q.isEmpty()
 	}

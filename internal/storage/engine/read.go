@@ -20,7 +20,8 @@ const ReadOverheadBytes = 96
 func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragment) ([]byte, error) {
 	extended := buffer
 	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
-		if extended = buffer; !logrecord.IsBlobLocation(current.Location) {
+		extended = buffer
+		if !logrecord.IsBlobLocation(current.Location) {
 			extended, err = s.readSingleRecord(buffer, key, &current, true)
 			return err
 		}

@@ -28,7 +28,8 @@ type FragmentReader struct {
 func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
 	reader := &FragmentReader{store: s, key: strings.Clone(key)}
 	err := s.followMoves(key, fragment, func(current protocol.Fragment) (err error) {
-		if reader.fragment = current; logrecord.IsBlobLocation(current.Location) {
+		reader.fragment = current
+		if logrecord.IsBlobLocation(current.Location) {
 			reader.blob, err = s.pinBlob(logrecord.BlobID(current.Location.Segment))
 		} else {
 			reader.mutex.Lock()
@@ -120,12 +121,14 @@ func (r *FragmentReader) pinRecord(location protocol.Location) error {
 
 func (r *FragmentReader) unpinRecord() {
 	g := r.record.segment
-	if r.record.segment = nil; g == nil {
+	r.record.segment = nil
+	if g == nil {
 		return
 	}
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
-	if delete(g.readers, r); len(g.readers) == 0 {
+	delete(g.readers, r)
+	if len(g.readers) == 0 {
 		g.readers = nil
 	}
 	g.unpin()
@@ -145,7 +148,8 @@ func (s *Store) readBlobRange(b *blob, buffer []byte, offset int64) (total int, 
 			count, err = s.readRecordRange(pinned, window, offset)
 			pinned.segment.unpin()
 		}
-		if total, offset = total+count, offset+int64(count); err != nil {
+		total, offset = total+count, offset+int64(count)
+		if err != nil {
 			return total, err
 		}
 	}

@@ -32,7 +32,8 @@ func (op *opener) noteDamage(format string, arguments ...any) {
 	}
 	earlier := s.recovery.Damage
 	s.recovery.Damage, s.recovery.MayLackMarkers = nil, true
-	if op.noteFragmentDamage(format, arguments...); earlier != nil {
+	op.noteFragmentDamage(format, arguments...)
+	if earlier != nil {
 		s.recovery.Damage = fmt.Errorf("%w; %w", earlier, s.recovery.Damage)
 	}
 }
@@ -101,7 +102,8 @@ func (op *opener) withSegmentFile(id uint64, use func(vfs.File) error) error {
 	if err == nil {
 		defer g.unpin()
 		var file vfs.File
-		if file, err = op.store.segments.getFile(g); err == nil {
+		file, err = op.store.segments.getFile(g)
+		if err == nil {
 			return use(file)
 		}
 	}
@@ -141,7 +143,8 @@ func (op *opener) findReplaySpans(checkpoint appliedPosition) (spans []replaySpa
 		} else if isLinked {
 			op.noteDamage("segment=%016x of the log tail is missing or unreadable", expected.Segment)
 		}
-		if isLinked = isFound; isFound {
+		isLinked = isFound
+		if isFound {
 			spans, expected = append(spans, replaySpan{id, 0, end}), header.Previous
 		}
 	}
@@ -203,7 +206,8 @@ func (op *opener) replayGroup(reader *logrecord.GroupReader, header *logrecord.G
 		}
 	}()
 	if err == nil && cause != nil && !isKnownSynced {
-		if _, isKnownSynced, err = reader.FindHeader(header.GetEnd()); !isKnownSynced {
+		_, isKnownSynced, err = reader.FindHeader(header.GetEnd())
+		if !isKnownSynced {
 			return err
 		}
 	}
@@ -245,7 +249,8 @@ func (op *opener) replayGroup(reader *logrecord.GroupReader, header *logrecord.G
 func hasOnlyCorruptFragments(header *logrecord.GroupHeader, operations []*operation) bool {
 	length := uint32(logrecord.GroupHeaderBytes)
 	for _, o := range operations {
-		if length += o.location.Length; o.isCorrupt && hidesOtherRecord(o.encoded, o.location) {
+		length += o.location.Length
+		if o.isCorrupt && hidesOtherRecord(o.encoded, o.location) {
 			return false
 		}
 	}
@@ -256,7 +261,8 @@ func hasOnlyCorruptFragments(header *logrecord.GroupHeader, operations []*operat
 func hidesOtherRecord(encoded []byte, location protocol.Location) bool {
 	candidate := slices.Clone(encoded)
 	for kind := logrecord.KindMutation; kind.IsKnown(); kind++ {
-		if candidate[logrecord.HeaderBytes] = byte(kind); logrecord.VerifyChecksum(candidate, location) == nil {
+		candidate[logrecord.HeaderBytes] = byte(kind)
+		if logrecord.VerifyChecksum(candidate, location) == nil {
 			return true
 		}
 	}
@@ -283,7 +289,8 @@ func decodeGroup(reader *logrecord.GroupReader, header *logrecord.GroupHeader) (
 		if err != nil {
 			return operations, nil, err
 		}
-		if cause = cmp.Or(cause, invalid); o != nil {
+		cause = cmp.Or(cause, invalid)
+		if o != nil {
 			operations = append(operations, o)
 		}
 	}

@@ -93,11 +93,13 @@ func TestMissingSegmentIsFoundWithoutARead(t *testing.T) {
 	for _, fault := range []string{"deleted", "truncated", "deleted while open"} {
 		fileSystem := vfs.NewMem()
 		s := openStore(t, newTestOptions(fileSystem))
-		if writeSmallAndLarge(t, s); fault != "deleted while open" {
+		writeSmallAndLarge(t, s)
+		if fault != "deleted while open" {
 			require.NoError(t, s.Close())
 		}
 		for _, path := range listFiles(t, fileSystem, segmentDirectoryName) {
-			if require.NoError(t, fileSystem.Remove(path)); fault == "truncated" {
+			require.NoError(t, fileSystem.Remove(path))
+			if fault == "truncated" {
 				replaceFile(t, fileSystem, path, nil)
 			}
 		}
@@ -278,7 +280,8 @@ func TestRecoveryKeepsTheIntactBytesOfACorruptRecord(t *testing.T) {
 			for path, content := range readFiles(t, fileSystem, segmentDirectoryName) {
 				flipBit(t, fileSystem, path, int64(strings.Index(string(content), string(expected[test.offset:][:100]))), 0)
 			}
-			if expected[test.offset] ^= 1; isIndexLost {
+			expected[test.offset] ^= 1
+			if isIndexLost {
 				require.NoError(t, fileSystem.RemoveAll(testDirectory+"/index"))
 			}
 			s := openStore(t, newManualOptions(fileSystem))

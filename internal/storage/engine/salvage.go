@@ -57,7 +57,8 @@ func (op *opener) salvageStateLog(salvaged salvagedLog) error {
 			case err != nil:
 				op.salvagedPosition = nil
 				op.noteDamage("%v", err)
-				if hasMore = errors.Is(err, ErrCorrupt) && len(reader.Window) != 0; hasMore {
+				hasMore = errors.Is(err, ErrCorrupt) && len(reader.Window) != 0
+				if hasMore {
 					reader.SkipBytes(statelog.StateAlignment)
 				}
 			case r.Kind == statelog.KindPut || r.Kind == statelog.KindRemoval:
@@ -291,7 +292,8 @@ func (op *opener) assembleBlob(b *salvagedBlob) {
 		if next := b.pieces[min(index+1, len(b.pieces)-1)]; piece.isCorrupt && piece.start < next.start && next.start < piece.End {
 			continue
 		}
-		if b.blob.appendGap(piece.start); b.blob.getSize() == piece.start {
+		b.blob.appendGap(piece.start)
+		if b.blob.getSize() == piece.start {
 			b.blob.extents, b.isComplete = append(b.blob.extents, piece.Extent), b.isComplete && !piece.isCorrupt
 		}
 	}
@@ -346,7 +348,8 @@ func (op *opener) landSalvagedBlob(b *salvagedBlob) (err error) {
 func (op *opener) referenceSalvagedBlob(b *salvagedBlob) {
 	s := op.store
 	b.blob.referenceCount++
-	if s.checkpointer.markBlobDirty(b.blob); b.blob.referenceCount > 1 {
+	s.checkpointer.markBlobDirty(b.blob)
+	if b.blob.referenceCount > 1 {
 		return
 	}
 	if b.land.Kind == logrecord.KindComposition {

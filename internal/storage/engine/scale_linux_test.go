@@ -44,7 +44,8 @@ var (
 func evictFromPageCache(directory string) error {
 	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		file, openErr := os.Open(path)
-		if err = errors.Join(err, openErr); errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(err, openErr)
+		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
 			return err
@@ -192,7 +193,8 @@ func measureShare(b *testing.B, d *loadDriver) {
 		started := time.Now()
 		reads.Go(func() {
 			reader := loadDriver{target: s, data: d.data}
-			if reader.read(keyIndex, shouldFetch); reader.failure.Load() != nil {
+			reader.read(keyIndex, shouldFetch)
+			if reader.failure.Load() != nil {
 				d.failure.Store(reader.failure.Load())
 			}
 			mutex.Lock()

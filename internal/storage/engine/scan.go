@@ -168,7 +168,8 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omit
 			if !recent.matches[filter] {
 				continue
 			}
-			if matchCount++; recent.sequence <= start {
+			matchCount++
+			if recent.sequence <= start {
 				continue
 			}
 			if k := &recent.entry.state; omitted == 0 || !k.IsSettled() || k.Consensus != nil || !omitted.Contains(k.Fragments[0].Index) {
@@ -189,7 +190,8 @@ func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omit
 	s.states.PublishMutex.RUnlock()
 	slices.SortFunc(feed.changes, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
 	feed.changes = slices.CompactFunc(feed.changes, func(a, b change) bool { return a.sequence == b.sequence })
-	if feed.isTruncated = len(feed.changes) > limit; feed.isTruncated {
+	feed.isTruncated = len(feed.changes) > limit
+	if feed.isTruncated {
 		feed.changes = feed.changes[:limit]
 	}
 	return feed

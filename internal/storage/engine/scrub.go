@@ -71,7 +71,8 @@ type scrubber struct {
 func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) (paceErr error) {
 	s := c.store
 	pace := func(data []byte) error {
-		if paceErr = c.ctx.Err(); paceErr == nil && c.options.Pace != nil {
+		paceErr = c.ctx.Err()
+		if paceErr == nil && c.options.Pace != nil {
 			paceErr = c.options.Pace(item.Key, len(data))
 		}
 		return paceErr

@@ -222,7 +222,8 @@ func TestDamagedStateLogLosesNoFragment(t *testing.T) {
 		require.ErrorIs(t, s.GetRecovery().Damage, ErrCorrupt, name)
 		markerCount := 0
 		for number := uint64(1); number <= storedKeyCount; number++ {
-			if requireVersion(t, s, formatStoredKey(number), number, storedFragmentBytes); getState(t, s, formatStoredKey(number)).State.Marker != nil {
+			requireVersion(t, s, formatStoredKey(number), number, storedFragmentBytes)
+			if getState(t, s, formatStoredKey(number)).State.Marker != nil {
 				markerCount++
 			}
 		}

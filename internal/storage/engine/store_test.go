@@ -277,7 +277,8 @@ func TestPositionOfEarlierBootIsConservative(t *testing.T) {
 func TestKeyIteratorSeeksInBothDirections(t *testing.T) {
 	s := openStore(t, newManualOptions(vfs.NewMem()))
 	for index, key := range []string{"a", "c", "e", "b", "d"} {
-		if writeVersion(t, s, key, 1, 1); index == 2 {
+		writeVersion(t, s, key, 1, 1)
+		if index == 2 {
 			requestCheckpoint(t, s)
 		}
 	}

@@ -113,8 +113,11 @@ func (s *Store) enqueue(o *operation, byteLimit int64) (err error) {
 	}
 	if len(o.encoded) > logrecord.MaxBytes {
 		err = fmt.Errorf("%w: record_bytes=%d exceeds limit=%d", ErrInvalid, len(o.encoded), logrecord.MaxBytes)
-	} else if err = s.watchdog.getFailure(); err == nil {
-		err = s.queue.push(o, byteLimit)
+	} else {
+		err = s.watchdog.getFailure()
+		if err == nil {
+			err = s.queue.push(o, byteLimit)
+		}
 	}
 	if err != nil {
 		s.releaseOperation(o)
@@ -144,7 +147,8 @@ func (e *entry) copyState(destination *protocol.KeyState) {
 func (e *entry) checkRedundantCommit(commit *protocol.Mutation, result *protocol.KeyState) (isRedundant, needsRecord bool) {
 	committed := &commit.State
 	e.shard.mutex.Lock()
-	if isRedundant = e.state.State.ID.Covers(&committed.ID); isRedundant {
+	isRedundant = e.state.State.ID.Covers(&committed.ID)
+	if isRedundant {
 		copyKeyState(result, &e.state)
 	}
 	e.shard.mutex.Unlock()

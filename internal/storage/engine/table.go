@@ -62,7 +62,8 @@ func (t *entryTable) findCandidate(hash uint64) *entry {
 
 // insert requires that the key of e is not in the table.
 func (t *entryTable) insert(hash uint64, e *entry) {
-	if t.count++; 2*t.count > len(t.getSlots()) {
+	t.count++
+	if 2*t.count > len(t.getSlots()) {
 		slots := t.getSlots()
 		grown := make([]tableSlot, 2*len(slots))
 		for index := range slots {

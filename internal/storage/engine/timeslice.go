@@ -25,7 +25,8 @@ func (s *Store) beginTimeSlice() timeSlice {
 
 // advance counts steps of about a microsecond. The caller must hold no lock that a request needs.
 func (t *timeSlice) advance(stepCount int) {
-	if t.stepCount += stepCount; t.stepCount >= stepsPerCheck && t.store != nil {
+	t.stepCount += stepCount
+	if t.stepCount >= stepsPerCheck && t.store != nil {
 		t.stepCount = 0
 		t.pauseIfExpired()
 	}

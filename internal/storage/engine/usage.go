@@ -66,7 +66,8 @@ func putUsage(b *indexdb.Batch, counters []*usageCounter) {
 	var key, value []byte
 	for _, counter := range counters {
 		key = append(binary.BigEndian.AppendUint32(append(key[:0], indexdb.TableUsage), uint32(counter.partition.id)), counter.prefix.Value()...)
-		if value = value[:0]; counter.objectCount == 0 {
+		value = value[:0]
+		if counter.objectCount == 0 {
 			delete(counter.partition.usage, counter.prefix.Value())
 			counter.partition.recentUsage = nil
 		} else {

@@ -46,7 +46,8 @@ func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segme
 	}
 	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, s.capacity.getUnclaimedBytes()-disk.compactionFloor
 	for _, g := range s.segments.byID {
-		if sampleCount++; sampleCount > victimSampleCount && victim != nil {
+		sampleCount++
+		if sampleCount > victimSampleCount && victim != nil {
 			break
 		}
 		copiedBytes := g.getCopiedBytes(now, disk.isLow)
@@ -86,7 +87,8 @@ func (co *compactor) getGarbageShare(now time.Duration, disk *diskSpace, isIdle 
 		}
 	}
 	if pendingBytes != 0 && spareBytes < disk.headroomBytes*3/4 {
-		if s.checkpointer.due.notify(); spareBytes < disk.headroomBytes/2 {
+		s.checkpointer.due.notify()
+		if spareBytes < disk.headroomBytes/2 {
 			return 0, false
 		}
 	}

@@ -116,7 +116,8 @@ func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) erro
 		stored, err := s.readState(key, candidates, &view, true)
 		s.counters.cacheMissCount.Add(int64(len(candidates)))
 		shard.mutex.Lock()
-		switch e = shard.table.find(hash, key); {
+		e = shard.table.find(hash, key)
+		switch {
 		case e != nil || !slices.Equal(candidates, s.states.AppendCandidates(after[:0], hash, key)):
 		case err != nil:
 			shard.mutex.Unlock()

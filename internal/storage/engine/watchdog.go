@@ -95,9 +95,11 @@ func (w *watchdog) run() {
 		if tickCount%intervalsPerListing == 0 {
 			needsMarking = w.findMissingSegments() || needsMarking
 		}
-		if s.capacity.checkFreeSpace(); needsMarking {
+		s.capacity.checkFreeSpace()
+		if needsMarking {
 			err := s.visitFragments("", w.markIfMissing)
-			if needsMarking = err != nil; needsMarking && !s.isClosed.Load() {
+			needsMarking = err != nil
+			if needsMarking && !s.isClosed.Load() {
 				s.logFailure("cannot mark the fragments of missing segments", err)
 			}
 		}

@@ -35,7 +35,8 @@ func (t *cursorTable) set(bucketName, cursor string) {
 	if t.changed.IsZero() && t.keys[bucketName] != cursor {
 		t.changed = time.Now()
 	}
-	if t.keys[bucketName] = cursor; cursor == "" {
+	t.keys[bucketName] = cursor
+	if cursor == "" {
 		delete(t.keys, bucketName)
 	}
 }

@@ -14,7 +14,8 @@ import (
 // deleteBatch makes a second attempt on the candidates with the reservation of an update, after the deadline of its writer.
 func (s *Service) deleteBatch(ctx context.Context, scan *bucketScan, batch []candidate) error {
 	err := s.deleteCandidates(ctx, scan, batch)
-	if batch = slices.DeleteFunc(batch, func(c candidate) bool { return c.reserved == nil }); err != nil || len(batch) == 0 {
+	batch = slices.DeleteFunc(batch, func(c candidate) bool { return c.reserved == nil })
+	if err != nil || len(batch) == 0 {
 		return err
 	}
 	select {

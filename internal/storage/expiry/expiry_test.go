@@ -81,7 +81,8 @@ func (f *fixture) ReadClock() (time.Time, error)               { return f.now, n
 func (f *fixture) FindOwnedPartitions(int64) []bool            { return f.owned }
 
 func (f *fixture) ReadCurrentBucket(context.Context, string) (_ *catalog.Bucket, err error) {
-	if f.readCount++; f.beforeRead != nil {
+	f.readCount++
+	if f.beforeRead != nil {
 		err = f.beforeRead(f.readCount)
 	}
 	return new(f.bucket), err
@@ -142,7 +143,8 @@ func TestPassReadsOnlyOwnedKeysWithThePrefixOfARule(t *testing.T) {
 	var ownedCount int64
 	for index, key := range selected {
 		if f.owned[object.GetPartitionIndex(key, partitionCount)] {
-			if ownedCount++; index >= 30 {
+			ownedCount++
+			if index >= 30 {
 				expected = append(expected, key)
 			}
 		}

@@ -91,7 +91,8 @@ func (s *Service) advanceScan(ctx context.Context, scan *bucketScan) error {
 		return err
 	}
 	s.cursors.set(scan.name, cursor)
-	if scan.nextTurn = time.Now(); cursor == "" {
+	scan.nextTurn = time.Now()
+	if cursor == "" {
 		s.metrics.passCount.Add(1)
 		scan.isRunning, scan.completed, scan.nextPass = false, time.Now(), time.Now().Add(min(max(scan.pause, s.getMinPause()), maxPause))
 	}
@@ -123,7 +124,8 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 		prefix = rules.keyPrefix + prefix
 		iterator.Seek(max(prefix, cursor))
 		for key, isFound := iterator.NextKey(); isFound && strings.HasPrefix(key, prefix); key, isFound = iterator.NextKey() {
-			if scan.pause += pausePerKey; s.owned[object.GetPartitionIndex(key, len(s.owned))] {
+			scan.pause += pausePerKey
+			if s.owned[object.GetPartitionIndex(key, len(s.owned))] {
 				scan.pause += pausePerStateRead
 				s.metrics.scannedCount.Add(1)
 				if item, isVisible := iterator.ReadItem(key); isVisible {

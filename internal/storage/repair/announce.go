@@ -19,10 +19,12 @@ func (s *Service) announceRebuild() {
 			continue
 		}
 		stats := s.store.GetPartitionStats(id)
-		if keyCount += stats.KeyCount; s.getWorker(id).IsRebuilding() {
+		keyCount += stats.KeyCount
+		if s.getWorker(id).IsRebuilding() {
 			missingCount += stats.NeedsRepairCount
 		}
-		if slotCount++; view.ReplicaState >= protocol.ReplicaEmpty {
+		slotCount++
+		if view.ReplicaState >= protocol.ReplicaEmpty {
 			emptySlotCount++
 		}
 	}

@@ -101,7 +101,8 @@ func (w *worker) listRecords(filter engine.Filter, omitted protocol.SlotSet, aft
 		if err != nil {
 			return nil, false, err
 		}
-		if position, more, records = page.Next, page.HasMore, page.Records; more {
+		position, more, records = page.Next, page.HasMore, page.Records
+		if more {
 			records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.Sequence > uint64(position.Sequence) })
 		}
 	}

@@ -96,7 +96,8 @@ func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount in
 		var indexes protocol.SlotSet
 		for _, s := range servers {
 			for _, fragment := range listReadableFragments(c.t, s, key) {
-				if indexes.Add(fragment.Index); fragment.HasCopy {
+				indexes.Add(fragment.Index)
+				if fragment.HasCopy {
 					indexes = protocol.AllSlots
 				}
 			}

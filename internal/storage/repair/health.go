@@ -158,7 +158,8 @@ func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protoco
 	inspector := recovery.NewRecovery(host, r.Timing, id)
 	records, err := inspector.ListVersionsBefore(requestTime)
 	for interval := minSettlePollInterval; err == nil && len(records) > 0; interval *= 2 {
-		if host.processor.Release(); !r.waitFor(ctx.Done(), interval) || ctx.Err() != nil {
+		host.processor.Release()
+		if !r.waitFor(ctx.Done(), interval) || ctx.Err() != nil {
 			return false
 		}
 		records, err = inspector.FindIncompleteVersions(records)
@@ -173,7 +174,8 @@ func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence
 	defer r.mutex.Unlock()
 	w := r.getWorker(slot.Partition).newHost(background.CPUPriorityReport)
 	defer w.processor.Release()
-	if slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline); slot.LacksFragments {
+	slot.LacksFragments = slot.LacksFragments && r.mayHaveDefect(w, deadline)
+	if slot.LacksFragments {
 		return false
 	}
 	oldest, err := listOldestUnsettled(w, 1)

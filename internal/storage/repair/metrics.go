@@ -98,7 +98,8 @@ func (s *Service) GetStatus() admin.StorageStatus {
 	if failure := m.lastFailure.Load(); failure != nil {
 		repair.LastFailure = *failure
 	}
-	if repair.Scrubbing = m.isScrubbing.Load(); repair.Scrubbing {
+	repair.Scrubbing = m.isScrubbing.Load()
+	if repair.Scrubbing {
 		repair.ScrubProgress = min(float64(m.scrubProgressBytes.Load())/float64(max(status.LiveBytes, 1)), 1)
 	}
 	for _, progress := range s.listProgress {

@@ -12,7 +12,8 @@ func listOldestUnsettled(w backlogLister, limit int) (unsettled []protocol.Recor
 	for after, skippedCount := uint64(0), 0; ; {
 		records, more, err := w.ListBacklog(after, limit+skippedCount)
 		for _, record := range records {
-			if after, record.Consensus = record.Sequence, nil; record.NeedsRepair() || skippedCount == backlogPageSize {
+			after, record.Consensus = record.Sequence, nil
+			if record.NeedsRepair() || skippedCount == backlogPageSize {
 				unsettled = append(unsettled, record)
 			} else {
 				skippedCount++

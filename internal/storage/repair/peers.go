@@ -145,8 +145,10 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 				h.processor.Acquire()
 			}
 			call := &calls[outcome.index]
-			if call.Reply = decodeScanReply(outcome.payload, outcome.err); call.Reply != nil {
-				if latencies = append(latencies, outcome.latency); call.Reply.Readiness != nil {
+			call.Reply = decodeScanReply(outcome.payload, outcome.err)
+			if call.Reply != nil {
+				latencies = append(latencies, outcome.latency)
+				if call.Reply.Readiness != nil {
 					s.readiness.putSample(call.Node, call.Reply.Readiness)
 				}
 			}
@@ -159,7 +161,8 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 		select {
 		case outcome := <-outcomes:
 			received, outstanding[outcome.index] = append(received, outcome), nil
-			if outstandingCount--; isSufficient != nil {
+			outstandingCount--
+			if isSufficient != nil {
 				decodeReplies()
 			}
 		case <-timeout:
@@ -174,7 +177,8 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 		}
 	}
 	// Hints go mostly to the servers that are not ready, so their latencies are not typical.
-	if decodeReplies(); len(latencies) > 0 && !calls[0].IsHint {
+	decodeReplies()
+	if len(latencies) > 0 && !calls[0].IsHint {
 		s.scheduler.RecordScan(calls[0].Request.IsProbe(), latencies)
 	}
 }

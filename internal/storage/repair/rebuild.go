@@ -66,7 +66,8 @@ func groupBatches(rebuilders []*rebuilder) (batches [][]*rebuilder) {
 			continue
 		}
 		size := r.layout.GetFragmentSize()
-		if batchBytes += size; len(batches) == 0 || batchBytes > maxSpanLength {
+		batchBytes += size
+		if len(batches) == 0 || batchBytes > maxSpanLength {
 			batches, batchBytes = append(batches, nil), size
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], r)
@@ -95,7 +96,8 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 	task := background.Task{Class: background.ClassTransfer, Priority: batch[0].getPriority()}
 	for _, r := range batch {
 		length := int(min(r.layout.GetFragmentSize()-r.offset, maxPieceLength))
-		if task.MemoryBytes += 2 * length; !usesSpans {
+		task.MemoryBytes += 2 * length
+		if !usesSpans {
 			task.MemoryBytes += protocol.SlotCount * min(length, maxSpanLength)
 		}
 	}
@@ -106,7 +108,8 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 	s.refreshSlowdown()
 	var calls []spanCall
 	for _, r := range batch {
-		if r.Err = err; err == nil && !r.hasStarted {
+		r.Err = err
+		if err == nil && !r.hasStarted {
 			r.Err = r.startRebuild()
 		}
 		start := len(calls)
@@ -121,7 +124,8 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 	var landings []landing
 	for _, r := range batch {
 		spans := calls[:r.spanCount]
-		if calls = calls[r.spanCount:]; r.hasEnded() {
+		calls = calls[r.spanCount:]
+		if r.hasEnded() {
 			continue
 		}
 		end := spans[len(spans)-1].Offset + int64(spans[len(spans)-1].Length)
@@ -138,7 +142,8 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 		}
 	}
 	for _, l := range landings {
-		if l.waitForStore(); !l.hasEnded() {
+		l.waitForStore()
+		if !l.hasEnded() {
 			unfinished = append(unfinished, l.rebuilder)
 		}
 	}
@@ -174,9 +179,11 @@ func (r *rebuilder) hasEnded() bool { return r.isDone || r.Err != nil }
 // fragment is small, and its record has just been read.
 func (r *rebuilder) startRebuild() error {
 	s := r.worker.service
-	if r.hasStarted = true; !r.AssumesSources {
+	r.hasStarted = true
+	if !r.AssumesSources {
 		local, err := r.worker.GetKey(r.Key)
-		if r.isDone = local.Confirmed.Version.Compare(r.State.ID.Version) > 0; err != nil || r.isDone {
+		r.isDone = local.Confirmed.Version.Compare(r.State.ID.Version) > 0
+		if err != nil || r.isDone {
 			return err
 		}
 	}
@@ -298,12 +305,14 @@ func (r *rebuilder) submitPiece(piece *protocol.Upload) landing {
 func (l *landing) waitForStore() {
 	s := l.worker.service
 	l.Err = l.waiter.Wait(l.submitErr)
-	if s.diskBreaker.record(l.Err); l.Err != nil {
+	s.diskBreaker.record(l.Err)
+	if l.Err != nil {
 		return
 	}
 	s.metrics.rebuiltBytes.Add(int64(l.length))
 	l.offset += int64(l.length)
-	if l.isDone = l.offset == l.layout.GetFragmentSize(); l.isDone {
+	l.isDone = l.offset == l.layout.GetFragmentSize()
+	if l.isDone {
 		s.metrics.rebuiltFragmentCount.Add(1)
 	}
 }

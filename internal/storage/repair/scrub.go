@@ -59,7 +59,8 @@ func (state *scrubState) updateAge(uptime time.Duration) {
 
 // startIfDue begins a scrub from the first key, if one is requested or the period has passed.
 func (state *scrubState) startIfDue(requested uint64, uptime time.Duration) {
-	if state.updateAge(uptime); requested != state.generation || !state.isRunning && state.age >= scrubPeriod {
+	state.updateAge(uptime)
+	if requested != state.generation || !state.isRunning && state.age >= scrubPeriod {
 		*state = scrubState{generation: requested, completed: state.completed, started: time.Now(), ageUpdated: uptime, isRunning: true}
 	}
 }
@@ -90,8 +91,10 @@ func (s *Service) runScrubs() {
 	s.metrics.scrubGeneration.Store(state.completed)
 	s.saveScrubState(&state)
 	for delay, saved := time.Duration(0), time.Now(); s.waitFor(s.scrubDue, delay); {
-		if state.startIfDue(s.Control.GetSettings().ScrubGeneration, s.Server.Now().Uptime); !state.isRunning {
-			if delay = scrubAgeSaveInterval - time.Since(saved); delay <= 0 {
+		state.startIfDue(s.Control.GetSettings().ScrubGeneration, s.Server.Now().Uptime)
+		if !state.isRunning {
+			delay = scrubAgeSaveInterval - time.Since(saved)
+			if delay <= 0 {
 				saved = time.Now()
 				s.saveScrubState(&state)
 			}
@@ -130,7 +133,8 @@ func (s *Service) scrubStore(state *scrubState) error {
 		Pace: func(key string, byteCount int) error {
 			s.metrics.scrubbedBytes.Add(int64(byteCount))
 			s.metrics.scrubProgressBytes.Add(int64(byteCount))
-			if state.nextKey = key; time.Since(saved) > scrubSaveInterval {
+			state.nextKey = key
+			if time.Since(saved) > scrubSaveInterval {
 				saved = time.Now()
 				s.saveScrubState(state)
 			}

@@ -204,13 +204,15 @@ func (s *Service) watchStore() {
 	previous, nextReclaim := s.recordHistory(), time.Now()
 	for idleDelay := time.Duration(0); s.waitFor(nil, interval) && s.waitFor(s.storeChanged, idleDelay); {
 		sequence := s.recordHistory()
-		if s.scheduler.RecordLoad(s.Server.GetClientRequestCount()); s.scheduler.NeedsIdleProbe() {
+		s.scheduler.RecordLoad(s.Server.GetClientRequestCount())
+		if s.scheduler.NeedsIdleProbe() {
 			s.startProbe()
 		}
 		s.announceRebuild()
 		due := s.store.ListPartitions(engine.FilterNeedsRepair)
 		isQuiet := sequence == previous
-		if previous, idleDelay = sequence, 0; isQuiet && len(due) == 0 {
+		previous, idleDelay = sequence, 0
+		if isQuiet && len(due) == 0 {
 			idleDelay = s.Timing.Deadline - interval
 		}
 		if time.Now().After(nextReclaim) {

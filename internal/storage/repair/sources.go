@@ -41,7 +41,8 @@ func (r *rebuilder) openSources() *rebuildSources {
 	for slot := range protocol.Slot(min(len(s.sources), protocol.MaxSourceCount)) {
 		indexes := s.sources[slot].Indexes
 		config.Sources[slot] = fetch.Source{Listed: indexes, Excluded: protocol.AllSlots &^ indexes, RemainingOpens: 1}
-		if config.Slots.Add(slot); s.isStreamed {
+		config.Slots.Add(slot)
+		if s.isStreamed {
 			config.Sources[slot].RemainingOpens = maxStreamOpens
 		}
 	}

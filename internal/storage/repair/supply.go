@@ -128,7 +128,8 @@ func appendSourceCalls(calls []spanCall, span *wire.Span, decoder protocol.NodeI
 			call := spanCall{Span: *span, node: source.Node}
 			call.Index, call.Sources = index, nil
 			calls = append(calls, call)
-			if selected.Add(index); selected.Count() == protocol.DataFragmentCount {
+			selected.Add(index)
+			if selected.Count() == protocol.DataFragmentCount {
 				return calls
 			}
 		}

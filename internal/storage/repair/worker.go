@@ -86,7 +86,8 @@ func (w *worker) takePacedStep() (delay time.Duration, isIdle bool) {
 	if err != nil {
 		return 0, false
 	}
-	if isIdle = w.recordProgress(&progress); !isIdle {
+	isIdle = w.recordProgress(&progress)
+	if !isIdle {
 		_ = w.service.scheduler.ChargeBytes(ctx, progress.ExaminedKeys*inventoryQueryCost) // It fails only when ctx ends.
 	}
 	return progress.Wait, isIdle
@@ -119,7 +120,8 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 		return w.recovery.Step()
 	}
 	s, view := w.service, w.GetPartition()
-	if w.stepHost.processor.CPUPriority = background.CPUPriorityRepair; view != nil && view.IsHolder && !view.IsVoter() {
+	w.stepHost.processor.CPUPriority = background.CPUPriorityRepair
+	if view != nil && view.IsHolder && !view.IsVoter() {
 		w.stepHost.processor.CPUPriority = background.CPUPriorityCatchUp
 	}
 	if view.AwaitsJoin() {
@@ -132,7 +134,8 @@ func (w *worker) takeStep(ctx context.Context) (recovery.Progress, error) {
 			return recovery.Progress{}, s.ctx.Err()
 		}
 		// Partitions in the middle of catch-up go first. Taking turns, all would vote only at the end.
-		if task = (background.Task{Class: background.ClassCatchUp}); w.getProgress().Wait > 0 {
+		task = (background.Task{Class: background.ClassCatchUp})
+		if w.getProgress().Wait > 0 {
 			task.Priority = 1
 		}
 		if view.ReplicaState == protocol.ReplicaEmpty {

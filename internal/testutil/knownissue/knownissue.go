@@ -21,7 +21,8 @@ func (r *failureRecorder) Errorf(format string, arguments ...any) {
 func ExpectFailure(t testing.TB, assertPromise func(t assert.TestingT)) {
 	t.Helper()
 	var recorder failureRecorder
-	if assertPromise(&recorder); len(recorder.messages) == 0 {
+	assertPromise(&recorder)
+	if len(recorder.messages) == 0 {
 		t.Fatal("the known issue did not show; if it is fixed, make this an ordinary test and remove its row in docs/known-issues.md")
 	}
 	t.Log("expected failure:", strings.Join(recorder.messages, "\n"))

@@ -92,7 +92,8 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := r.waitForGroup("final read"); err != nil {
 		return nil, err
 	}
-	if result.FinalRead = new(report.Scan); !r.config.SkipFinalRead {
+	result.FinalRead = new(report.Scan)
+	if !r.config.SkipFinalRead {
 		result.FinalRead = r.readAllKeys(ctx)
 	}
 	if r.member != nil {

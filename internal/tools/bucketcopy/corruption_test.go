@@ -46,7 +46,8 @@ func readStaticLargeObject(t *testing.T, faultIndex int32, serveFault func(w htt
 		if r.URL.Query().Get("multipart-manifest") == "get" {
 			object.content, object.etag = object.manifest, formatMD5(object.manifest)
 		}
-		if w.Header().Set("Etag", object.etag); requestCount.Add(1)-1 == faultIndex {
+		w.Header().Set("Etag", object.etag)
+		if requestCount.Add(1)-1 == faultIndex {
 			serveFault(w, object.content)
 		} else {
 			io.WriteString(w, object.content)
@@ -79,8 +80,11 @@ func TestCorruptStaticLargeObjectIsNeverReadCompletely(t *testing.T) {
 				content, _, err := readStaticLargeObject(t, faultIndex, serveFault)
 				if err == nil {
 					require.Equal(t, expected, content, "faultIndex=%d", faultIndex)
-				} else if require.Less(t, len(content), len(expected), "faultIndex=%d", faultIndex); faultIndex > 0 {
-					require.NotErrorIs(t, err, errNotFound, "faultIndex=%d", faultIndex)
+				} else {
+					require.Less(t, len(content), len(expected), "faultIndex=%d", faultIndex)
+					if faultIndex > 0 {
+						require.NotErrorIs(t, err, errNotFound, "faultIndex=%d", faultIndex)
+					}
 				}
 			}
 		})

@@ -86,7 +86,8 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	write := destinationWrite{Bucket: u.Destination, key: u.key, presentETag: present.etag, fence: u.Destination.getFence()}
 	var original description
 	readTime := time.Now()
-	if err = nil; exists {
+	err = nil
+	if exists {
 		original, err = u.Source.describeObject(ctx, u.key)
 	}
 	isCopy := err == nil && exists && present.isCopyOf(original)
@@ -99,7 +100,8 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	var body io.ReadCloser
 	if err == nil && !isCopy {
 		readTime = time.Now()
-		if original, body, err = u.Source.openObject(ctx, u.key, u.timer); err == nil {
+		original, body, err = u.Source.openObject(ctx, u.key, u.timer)
+		if err == nil {
 			defer body.Close()
 		}
 	}
@@ -109,7 +111,8 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	u.isInSource = u.isInSource || err == nil
 	switch {
 	case isAbsent:
-		if err = nil; !isTooLong {
+		err = nil
+		if !isTooLong {
 			err = u.requireUnlisted(ctx, u.key)
 		}
 		if err != nil || !exists || !u.mayDelete {
@@ -170,7 +173,8 @@ type timedReader struct {
 func (r *timedReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	timeout := requestTimeout
-	if r.readSize += int64(count); r.readSize == r.size {
+	r.readSize += int64(count)
+	if r.readSize == r.size {
 		timeout = getProcessingTimeout(r.size)
 	}
 	r.timer.Reset(timeout)

@@ -46,7 +46,8 @@ func probeOverlap(ctx context.Context, source, destination *Bucket, key string) 
 		return false, err
 	}
 	_, readError := source.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &source.name, Key: &key})
-	if overlaps = readError == nil; translateNotFound(readError) == errNotFound {
+	overlaps = readError == nil
+	if translateNotFound(readError) == errNotFound {
 		readError = nil
 	}
 	_, err := destination.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &destination.name, Key: &key})

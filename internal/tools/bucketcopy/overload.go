@@ -32,7 +32,8 @@ func (r *overloadRetrier) retryKey(ctx context.Context, attempt func(context.Con
 			isOverloaded = isOverloaded || isOverloadRefusal(err)
 			return err
 		})
-		if r.endAttempts(err); err == nil || !isOverloaded || !r.waitForSuccess(initialSuccessCount) {
+		r.endAttempts(err)
+		if err == nil || !isOverloaded || !r.waitForSuccess(initialSuccessCount) {
 			return err
 		}
 	}
@@ -48,7 +49,8 @@ func (r *overloadRetrier) beginAttempts() (successCount int64) {
 func (r *overloadRetrier) endAttempts(err error) {
 	r.changed.L.Lock()
 	defer r.changed.L.Unlock()
-	if r.activeCount--; err == nil {
+	r.activeCount--
+	if err == nil {
 		r.successCount++
 	}
 	r.changed.Broadcast()

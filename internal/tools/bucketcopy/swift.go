@@ -50,7 +50,8 @@ type sampledEntry struct {
 // OpenContainer takes CONTAINER[/PREFIX], and authenticates with the OS_* or ST_* variables of the environment.
 func OpenContainer(ctx context.Context, location string) (Source, error) {
 	c := &container{connection: &swift.Connection{Transport: newTransport()}}
-	if c.name, c.prefix, _ = strings.Cut(location, "/"); c.name == "" {
+	c.name, c.prefix, _ = strings.Cut(location, "/")
+	if c.name == "" {
 		return nil, fmt.Errorf("%q is not of the form swift:CONTAINER[/PREFIX]", "swift:"+location)
 	}
 	if err := c.connection.ApplyEnvironment(); err != nil {
@@ -194,7 +195,8 @@ func (c *container) samplePage(ctx context.Context, query url.Values, sampleCoun
 	for index := range samples {
 		requests.Go(func() (err error) {
 			for range replicaSampleCount {
-				if samples[index], err = c.listPage(ctx, query); err != errIncompleteReplica {
+				samples[index], err = c.listPage(ctx, query)
+				if err != errIncompleteReplica {
 					break
 				}
 			}

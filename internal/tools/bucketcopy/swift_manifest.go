@@ -71,7 +71,8 @@ func (c *container) readManifest(ctx context.Context, path, etag string) (entrie
 		if entry.Data != nil {
 			entry.Name, entry.Hash, entry.Bytes = path, fmt.Sprintf("%x", md5.Sum(entry.Data)), int64(len(entry.Data))
 		}
-		if io.WriteString(digest, entry.Hash); entry.Range != "" {
+		io.WriteString(digest, entry.Hash)
+		if entry.Range != "" {
 			fmt.Fprintf(digest, ":%s;", entry.Range)
 		}
 	}

@@ -44,7 +44,8 @@ func (c *container) applySegmentListing(ctx context.Context, manifest string, re
 					return fmt.Errorf("segment %q: %w", segment.Name, err)
 				}
 			}
-			if io.WriteString(digest, segment.Hash); segment.Bytes > 0 {
+			io.WriteString(digest, segment.Hash)
+			if segment.Bytes > 0 {
 				verifier.segments, size = append(verifier.segments, segment.Object), size+segment.Bytes
 			}
 		}
@@ -89,7 +90,8 @@ func (v *segmentVerifier) Read(buffer []byte) (int, error) {
 	segment := &v.segments[0]
 	count, err := v.ReadCloser.Read(buffer[:min(int64(len(buffer)), segment.Bytes)])
 	v.digest.Write(buffer[:count])
-	if segment.Bytes -= int64(count); segment.Bytes == 0 {
+	segment.Bytes -= int64(count)
+	if segment.Bytes == 0 {
 		if actual := hex.EncodeToString(v.digest.Sum(nil)); actual != segment.Hash {
 			return 0, fmt.Errorf("segment %q has MD5 %s, expected %s: its replica is stale or corrupt", segment.Name, actual, segment.Hash)
 		}

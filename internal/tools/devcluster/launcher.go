@@ -147,7 +147,8 @@ func AddNodes(ctx context.Context, directory string, count int) ([]clusterfile.P
 		return nil, err
 	}
 	s := &supervisor{progress: io.Discard}
-	if err = s.startProcesses(ctx, processes); err == nil {
+	err = s.startProcesses(ctx, processes)
+	if err == nil {
 		err = config.appendToClusterFile(processes)
 	}
 	if err != nil {

@@ -151,7 +151,8 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 		if node.ID != 0 {
 			// `node update` can change the host in the map, but not the directory.
 			original := c.describeNodes(int(node.ID)-1, 1)[0]
-			if node.Host = original.Host; node.State == placement.StateRemoved || node.Address != original.Address {
+			node.Host = original.Host
+			if node.State == placement.StateRemoved || node.Address != original.Address {
 				continue
 			}
 		}

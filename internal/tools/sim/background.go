@@ -24,7 +24,8 @@ func (s *server) runRecovery(t *task) {
 		s.stepStarted = c.now
 		progress := steps.Step()
 		s.recordProgress(&progress)
-		if immediateCount++; progress.Wait > 0 || progress.Idle || max(s.faultAt, slices.Max(s.damagedAt[:])) >= s.stepStarted {
+		immediateCount++
+		if progress.Wait > 0 || progress.Idle || max(s.faultAt, slices.Max(s.damagedAt[:])) >= s.stepStarted {
 			immediateCount = 0
 		}
 		if progress.Idle && changeCount == s.changeCount && !s.hasBacklog() && !progress.Joined && !progress.Copied && !progress.Clean {
@@ -79,7 +80,8 @@ func (s *server) unparkRecovery() {
 
 // notifyChange wakes the recovery task, and makes sure that the change history gets a sample.
 func (s *server) notifyChange() {
-	if s.changeCount++; s.isTickPending || !s.isUp {
+	s.changeCount++
+	if s.isTickPending || !s.isUp {
 		return
 	}
 	s.isTickPending = true

@@ -70,7 +70,8 @@ func (b Batch) Run(ctx context.Context) Summary {
 		var failure *Failure
 		if violation != nil {
 			failure = &Failure{seed, violation}
-			if summary.Failures = append(summary.Failures, *failure); len(summary.Failures) >= b.MaxFailures {
+			summary.Failures = append(summary.Failures, *failure)
+			if len(summary.Failures) >= b.MaxFailures {
 				cancel()
 			}
 		}

@@ -54,7 +54,8 @@ func (v *Violation) Error() string {
 // recordCommitted notes that a coordinator acts on version as committed. Other checks rely on that, so
 // it requires that 10 servers have held the version or a newer one.
 func (c *cluster) recordCommitted(k *key, version protocol.Version) {
-	if c.checkFence(k, version); version.Compare(k.committed) <= 0 {
+	c.checkFence(k, version)
+	if version.Compare(k.committed) <= 0 {
 		return
 	}
 	if count := c.countPastHolders(k, version); count < commitQuorum {
@@ -183,7 +184,8 @@ func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protoc
 // unnoticed.
 func (c *cluster) checkWriteBack(sender string, k *key, state *protocol.State, started time.Duration) {
 	version := state.ID.Version
-	if c.checkInvalidatedVersion(sender, k, version, started); !state.IsLive() || version.Compare(k.committed) <= 0 {
+	c.checkInvalidatedVersion(sender, k, version, started)
+	if !state.IsLive() || version.Compare(k.committed) <= 0 {
 		return
 	}
 	isRecent := c.getRequest(version.ID).landedAt >= started-recentWriteAge

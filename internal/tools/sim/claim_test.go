@@ -18,7 +18,8 @@ func ofKey(k *key, matches matcher) matcher {
 // beginCompletionIf begins a completion with parts of its own that expects base, or an absent key if base is nil.
 func (s *script) beginCompletionIf(proxyIndex int, base *clientRequest) (attempt, write *clientRequest) {
 	write = s.newRequest(requestPut, s.key)
-	if write.condition = new(condition); base != nil {
+	write.condition = new(condition)
+	if base != nil {
 		write.condition.data = base.id
 	}
 	return s.sendRequest(proxyIndex, s.upload.newConditionalCompletion(write, s.drawVersionID(write.id))), write
@@ -374,7 +375,8 @@ func TestResolvedClaimDelaysNoTombstoneAndPermitsARetry(t *testing.T) {
 					s.change(0, requestDelete)
 				}
 				s.reclaimAfterClaimResolution()
-				if s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess); isDeleted {
+				s.requireOutcome(s.sendRequest(1, u.newCompletion(true)), outcomeSuccess)
+				if isDeleted {
 					s.requireNotFound()
 				} else {
 					s.requireData(u.write)

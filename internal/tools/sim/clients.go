@@ -33,7 +33,8 @@ func drawClientConfig(random *rand.Rand, config *config) clientConfig {
 }
 
 func (c *cluster) configureClients(clients clientConfig) {
-	if c.clients = clients; clients.uploadRate > 0 {
+	c.clients = clients
+	if clients.uploadRate > 0 {
 		c.upload = c.newUpload()
 		// This draw has no use, but the pinned seeds of seeds_test.go depend on it.
 		drawOne(c.random, 0, 0, 0, 0, c.drawScale(time.Millisecond, time.Minute))

@@ -75,7 +75,8 @@ func (r *clientRequest) buildCondition() *protocol.Condition {
 	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, EndedUpdates: r.condition.endedUpdates, Check: func(current *protocol.State, _ uint64) error {
 		r.cluster.recordCommitted(r.key, current.ID.Version)
 		r.checkedVersion = current.ID.Version
-		if r.observedData, r.observedValues = 0, [valueRegisterCount]int{}; current.IsLive() {
+		r.observedData, r.observedValues = 0, [valueRegisterCount]int{}
+		if current.IsLive() {
 			r.observedData = getRequestID(current.ID.Version.ID)
 		} else {
 			if !current.ID.Version.IsZero() {

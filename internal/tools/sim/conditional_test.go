@@ -25,7 +25,8 @@ func readsTo(slots protocol.SlotSet) matcher { return requestsTo(protocol.Reques
 func (s *script) beginIf(proxyIndex int, kind requestKind, base *clientRequest) *clientRequest {
 	s.t.Helper()
 	r := s.newRequest(kind, s.key)
-	if r.condition = new(condition); base != nil {
+	r.condition = new(condition)
+	if base != nil {
 		r.condition.data = base.id
 	}
 	return s.sendRequest(proxyIndex, r)
@@ -445,7 +446,8 @@ func TestRepeatedConditionalCompletionUndoesNoDelete(t *testing.T) {
 	for _, isReclaimed := range []bool{false, true} {
 		runUploadScript(t, func(s *script, _ *upload) {
 			s.requireOutcome(s.beginCreatingCompletion(), outcomeSuccess)
-			if s.change(0, requestDelete); isReclaimed {
+			s.change(0, requestDelete)
+			if isReclaimed {
 				s.requireConvergence()
 			}
 			s.requireFailure(s.beginCreatingCompletion(), protocol.ErrSuperseded)

@@ -53,7 +53,8 @@ func (c *cluster) drawMapDelay() time.Duration {
 // updateMap is the only way in which the map changes. Every process gets the result, with independent delays.
 func (c *cluster) updateMap(update func(m *placement.Map)) {
 	m := c.clusterMap.Clone()
-	if update(m); m.HasSameContent(c.clusterMap) {
+	update(m)
+	if m.HasSameContent(c.clusterMap) {
 		return
 	}
 	m.Version++

@@ -20,7 +20,8 @@ func (c *cluster) checkFinalState() {
 	c.log("healing")
 	c.config.lossRate, c.config.stragglerRate, c.config.duplicationRate, c.config.evictionRate = 0, 0, 0, 1
 	for _, s := range c.servers {
-		if s.restart(); s.isDestroyed {
+		s.restart()
+		if s.isDestroyed {
 			c.retireServer(s, placement.StateRemoved)
 		}
 	}
@@ -70,7 +71,8 @@ func (c *cluster) overwriteUnreadableKeys() {
 		// The write must be newer than every unfinished one, which it need not see.
 		c.proxies[0].wallSkew = 2 * time.Hour
 		for end := c.now + convergenceTimeout; c.runRequest(c.proxies[0], c.newRequest(requestPut, k)).outcome != outcomeSuccess; {
-			if c.runUntil(timing.Deadline, nil); c.now > end || c.violation != nil {
+			c.runUntil(timing.Deadline, nil)
+			if c.now > end || c.violation != nil {
 				c.fail(CheckConvergence, "key %s cannot be overwritten", k.name)
 				return
 			}

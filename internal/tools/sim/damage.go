@@ -42,14 +42,16 @@ func (s *server) corruptStripes(k *key, stripes stripeSet, matches func(*protoco
 			}
 		}
 	})
-	if s.damagedAt[k.index] = c.now; s.isUp && !c.isScrubDisabled {
+	s.damagedAt[k.index] = c.now
+	if s.isUp && !c.isScrubDisabled {
 		s.startScrub()
 	}
 }
 
 // setReadErrors makes every read of a fragment fail, or succeed again. The bytes stay intact.
 func (s *server) setReadErrors(isOn bool) {
-	if s.hasReadErrors, s.faultAt = isOn, s.cluster.now; isOn && s.isUp {
+	s.hasReadErrors, s.faultAt = isOn, s.cluster.now
+	if isOn && s.isUp {
 		s.startScrub()
 	}
 }

@@ -212,7 +212,8 @@ func (s *script) putSuccessors(base *clientRequest, successorCount int, overwrit
 		s.requireOutcome(base, outcomeSuccess)
 	}
 	for range successorCount {
-		if put(&condition{data: base.id}); overwrites {
+		put(&condition{data: base.id})
+		if overwrites {
 			put(nil)
 		}
 	}
@@ -234,7 +235,8 @@ func TestOutbidProposerLearnsItsOutcomeAfter100Successors(t *testing.T) {
 				if isAdopted {
 					winner = outbid
 				}
-				if s.putSuccessors(winner, 100, overwrites); !overwrites {
+				s.putSuccessors(winner, 100, overwrites)
+				if !overwrites {
 					require.Less(s.t, len(s.getHolder(0).records[0].Consensus.Decisions), 100)
 				}
 				accepts.release()

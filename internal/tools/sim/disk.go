@@ -119,7 +119,8 @@ type logEntry struct{ apply, acknowledge func() }
 // appendToLog makes entry visible after an fsync, in order. An entry that changes nothing is a
 // barrier.
 func (s *server) appendToLog(entry logEntry) {
-	if s.log = append(s.log, entry); len(s.log) == 1 {
+	s.log = append(s.log, entry)
+	if len(s.log) == 1 {
 		s.startFsync()
 	}
 }
@@ -138,7 +139,8 @@ func (s *server) startFsync() {
 				entry.acknowledge()
 			}
 		}
-		if s.log = slices.Delete(s.log, 0, entryCount); len(s.log) > 0 {
+		s.log = slices.Delete(s.log, 0, entryCount)
+		if len(s.log) > 0 {
 			s.startFsync()
 		}
 	})
@@ -166,7 +168,8 @@ func (s *server) restoreRecord(k *key, old *record) {
 }
 
 func (s *server) changeRecord(k *key, state protocol.KeyState, isSynced bool) {
-	if s.sequence++; state.IsEmpty() {
+	s.sequence++
+	if state.IsEmpty() {
 		state = protocol.KeyState{}
 	}
 	s.records[k.index] = &record{state, s.sequence, s.cluster.now, isSynced, s.records[k.index]}

@@ -105,7 +105,8 @@ func (d *driver) startTimers(hedgeDelay time.Duration) {
 			return
 		}
 		timer, now := protocol.TimerHedge, max(d.owner.getUptime(), due)
-		if d.replyTimeout = timing.PostponeReplyTimeout(d.replyTimeout, due, now, d.deadline); now >= d.replyTimeout && d.replyTimeout < d.deadline {
+		d.replyTimeout = timing.PostponeReplyTimeout(d.replyTimeout, due, now, d.deadline)
+		if now >= d.replyTimeout && d.replyTimeout < d.deadline {
 			timer, d.replyTimeout = protocol.TimerReplyTimeout, timing.RepeatReplyTimeout(now, d.deadline)
 		}
 		d.markSlow()
@@ -256,8 +257,10 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	}
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
-	if call.isCanceled = reply == nil; reply != nil {
-		if call.status = reply.Status; reply.Status == protocol.StatusOK {
+	call.isCanceled = reply == nil
+	if reply != nil {
+		call.status = reply.Status
+		if reply.Status == protocol.StatusOK {
 			reply.WallNanos = call.wallNanos
 		}
 		call.isCorrupt = call.hasFailedProbe ||

@@ -66,7 +66,8 @@ func (r *clientRequest) restoreCopy(read *protocol.Read) {
 	if request == nil || !c.config.usesFastReads || r.received[request.Fragment.Version].Count() < dataFragmentCount {
 		return
 	}
-	if c.counters.add("read: restored a whole copy"); r.driver.countRequests() >= maxReadRequests {
+	c.counters.add("read: restored a whole copy")
+	if r.driver.countRequests() >= maxReadRequests {
 		c.fail(CheckBudget, "%v restores a whole copy after request_count=%d", r, r.driver.countRequests())
 	}
 	request.Fragment.Data = encodeUpload(&request.Fragment)

@@ -59,7 +59,8 @@ var faults = [faultKindCount]fault{
 	}},
 	faultDestroyedServer: {"fault: server destroyed for good", func(c *cluster) func() {
 		s := c.drawServers(1)[0]
-		if s.crash(c.drawChance(0.5)); c.canRetire(s) && c.tryLoseDisk(s, -1) {
+		s.crash(c.drawChance(0.5))
+		if c.canRetire(s) && c.tryLoseDisk(s, -1) {
 			s.replaceDisk(-1)
 			s.isDestroyed = true
 		}
@@ -97,7 +98,8 @@ var faults = [faultKindCount]fault{
 	faultLag: {"fault: servers lagged", func(c *cluster) func() {
 		lag := c.drawScale(2*time.Millisecond, 4*time.Second)
 		return c.toggleServers("lag "+lag.String(), func(s *server, isOn bool) {
-			if s.lag = 0; isOn {
+			s.lag = 0
+			if isOn {
 				s.lag = lag
 			}
 		})
@@ -169,7 +171,8 @@ func (c *cluster) drawServers(count int) (servers []*server) {
 func (c *cluster) stopServers(servers []*server, whileStopped func(*server)) (restart func()) {
 	isSilent := c.drawChance(0.3)
 	for _, s := range servers {
-		if s.crash(isSilent); whileStopped != nil {
+		s.crash(isSilent)
+		if whileStopped != nil {
 			whileStopped(s)
 		}
 	}

@@ -105,10 +105,12 @@ func buildOperations(history []*clientRequest, register protocol.Register) (oper
 	for _, r := range history {
 		s := &step{kind: r.kind, id: r.id, observed: object{r.getObservedContent(), r.observedValues[register]}, notFound: r.outcome == outcomeNotFound}
 		s.isOtherRegister = r.kind.isUpdate() && !r.setsRegister(register)
-		if s.isAcknowledged = r.outcome == outcomeSuccess; r.outcome == outcomeMismatch {
+		s.isAcknowledged = r.outcome == outcomeSuccess
+		if r.outcome == outcomeMismatch {
 			s.kind, s.isOtherRegister = requestHead, s.observed.value == 0
 		} else if r.condition != nil {
-			if s.expected = (&object{data: r.condition.data}); register == protocol.RegisterTags {
+			s.expected = (&object{data: r.condition.data})
+			if register == protocol.RegisterTags {
 				s.expected.value = r.condition.tags
 			}
 		}

@@ -102,7 +102,8 @@ func (h host) Apply(epoch protocol.Epoch, changes []recovery.Change) error {
 	var epochErr error
 	for _, change := range changes {
 		h.appendToLog(logEntry{apply: func() {
-			if epochErr = h.checkEpoch(epoch); epochErr == nil {
+			epochErr = h.checkEpoch(epoch)
+			if epochErr == nil {
 				h.applyMutation(h.cluster.getKey(change.Key), &change.Mutation)
 			}
 		}})
@@ -238,7 +239,8 @@ func (h host) RunOperations(assignment *protocol.Assignment, keys []string, buil
 func (h host) RebuildFragments(assignment *protocol.Assignment, rebuilds []recovery.Rebuild) {
 	for i := range rebuilds {
 		rebuild, k := &rebuilds[i], h.cluster.getKey(rebuilds[i].Key)
-		if rebuild.Err = h.fetchSources(assignment, rebuild); rebuild.Err != nil || rebuild.VerifyOnly {
+		rebuild.Err = h.fetchSources(assignment, rebuild)
+		if rebuild.Err != nil || rebuild.VerifyOnly {
 			h.cluster.counters.addIf(rebuild.VerifyOnly && rebuild.Err != nil, "repair: could not verify an unfinished version")
 			continue
 		}
@@ -265,7 +267,8 @@ func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Re
 		d, route := newDriver(&h.process, "rebuild", h.cluster.getKey(rebuild.Key), routing)
 		d.onDone, fetch.route = group.markDone, route
 		d.start(fetch)
-		if group.waitForAll(); fetch.Err() == nil {
+		group.waitForAll()
+		if fetch.Err() == nil {
 			break
 		}
 	}

@@ -42,7 +42,8 @@ func (i *interruption) begin(r *clientRequest) {
 	if i.rollsBack {
 		c.schedule(2*c.drawExchangeTime(), func() {
 			s, at := c.getHolder(i.reached.GetLowest()), drawOne(c.random, -1, r.started)
-			if s.crash(false); c.tryLoseDisk(s, at) {
+			s.crash(false)
+			if c.tryLoseDisk(s, at) {
 				s.replaceDisk(at)
 			}
 			s.restart()

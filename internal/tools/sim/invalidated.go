@@ -43,7 +43,8 @@ func (c *cluster) findSteadyVoters(k *key, version protocol.Version, started tim
 		before := s.disk.findAt(started)
 		isSteady := before.partition.IsVoter() && s.disk.partition.IsVoter() && before.boot == s.disk.boot
 		for r := s.records[k.index]; isSteady && r != nil; r = r.previous {
-			if isSteady = r.Abstention == protocol.ReplicaVoter && r.State.ID.Version.Compare(version) <= 0; r.since < started {
+			isSteady = r.Abstention == protocol.ReplicaVoter && r.State.ID.Version.Compare(version) <= 0
+			if r.since < started {
 				break
 			}
 		}

@@ -65,7 +65,8 @@ func (s *script) isolate(servers ...*server) (heal func()) {
 		isolated.put(&server.process, true)
 	}
 	for _, p := range s.getProcesses() {
-		if p.cutOff = isolated; isolated.contains(p) {
+		p.cutOff = isolated
+		if isolated.contains(p) {
 			p.cutOff = ^isolated
 		}
 	}

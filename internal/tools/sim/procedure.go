@@ -70,7 +70,8 @@ func (e *executor) runStep(step *clientRequest) *clientRequest {
 func (e *executor) endProcedure(err error) {
 	r := e.request
 	r.proxy.pending = slices.DeleteFunc(r.proxy.pending, func(other *clientRequest) bool { return other == r })
-	if r.err = err; err != nil {
+	r.err = err
+	if err != nil {
 		r.recordReturn(outcomeRefused)
 	} else {
 		r.recordReturn(outcomeSuccess)

@@ -15,7 +15,8 @@ type processSet uint32
 func (s processSet) contains(p *process) bool { return s>>p.index&1 != 0 }
 
 func (s *processSet) put(p *process, isMember bool) {
-	if *s &^= 1 << p.index; isMember {
+	*s &^= 1 << p.index
+	if isMember {
 		*s |= 1 << p.index
 	}
 }

@@ -120,7 +120,8 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 	if p.getUptime()-entry.validatedAt > timing.GetCacheExpiry() || c.drawChance(c.config.evictionRate) {
 		*entry = cacheEntry{}
 	}
-	if r.known = entry.state.ID; entry.hasBytes {
+	r.known = entry.state.ID
+	if entry.hasBytes {
 		r.cachedData = getRequestID(entry.state.ID.Version.ID)
 	}
 	switch {
@@ -162,7 +163,8 @@ func (p *proxy) endRequest(r *clientRequest, operation result, err error) {
 	r.err = err
 	state, outcome := operation.Result(), outcomeSuccess
 	if read, isRead := operation.(*protocol.Read); isRead {
-		if r.checkBudget(read.GetSpareSlots()); r.err == nil {
+		r.checkBudget(read.GetSpareSlots())
+		if r.err == nil {
 			r.restoreCopy(read)
 		}
 	}
@@ -221,7 +223,8 @@ func (r *clientRequest) observeSend(m *message) bool {
 		return r.observeConditionalSend(m)
 	}
 	if !r.hasEndedLanding && (request.Kind == protocol.RequestReserve || request.Kind == protocol.RequestCommit) {
-		if r.hasEndedLanding = true; r.isPart {
+		r.hasEndedLanding = true
+		if r.isPart {
 			r.checkPartLanding()
 		}
 	}
@@ -235,7 +238,8 @@ func (r *clientRequest) observeSend(m *message) bool {
 	if !r.isCommitSent && r.interruption != nil {
 		r.interruption.begin(r)
 	}
-	if r.isCommitSent = true; r.kind == requestPut || r.kind == requestDelete {
+	r.isCommitSent = true
+	if r.kind == requestPut || r.kind == requestDelete {
 		r.version = request.State.ID.Version
 	}
 	return r.interruption == nil || r.interruption.admitCommit(m)

@@ -53,7 +53,8 @@ func (c *cluster) checkRedundancy(k *key, cause string) {
 		return
 	}
 	put := c.getRequest(k.committed.ID)
-	if c.recordSuperseded(k); put.kind != requestPut || put.mayBeLost || k.superseded == k.committed {
+	c.recordSuperseded(k)
+	if put.kind != requestPut || put.mayBeLost || k.superseded == k.committed {
 		return
 	}
 	var buffer [stripeCount][maxServerCount]protocol.SlotSet
@@ -107,7 +108,8 @@ func searchFatalLosses(held []protocol.SlotSet, lossCount int, surviving protoco
 		return 0, surviving.Count() < dataFragmentCount
 	}
 	last := len(held) - 1
-	if lost, exists = searchFatalLosses(held[:last], lossCount, surviving|held[last]); exists || lossCount == 0 || held[last]&^surviving == 0 {
+	lost, exists = searchFatalLosses(held[:last], lossCount, surviving|held[last])
+	if exists || lossCount == 0 || held[last]&^surviving == 0 {
 		return lost, exists
 	}
 	lost, exists = searchFatalLosses(held[:last], lossCount-1, surviving)

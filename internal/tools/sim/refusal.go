@@ -50,7 +50,8 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 		if r.kind.isRead() && readOnly != 0 && c.canReadConfirmed(r, c.buildViews(r, reachable|readOnly, at), c.listSources(r, reachable|readOnly, at)) {
 			continue
 		}
-		if reason = c.findReason(r, c.buildViews(r, reachable, at), c.listSources(r, reachable|readOnly, at)); reason != "" {
+		reason = c.findReason(r, c.buildViews(r, reachable, at), c.listSources(r, reachable|readOnly, at))
+		if reason != "" {
 			break
 		}
 	}
@@ -208,7 +209,8 @@ func hasVotes(views []slotView, isOlder func(*slotView) bool) bool {
 	voterCount, diskCount := 0, 0
 	for i := range views {
 		if isOlder(&views[i]) && views[i].replicaState <= protocol.ReplicaStale {
-			if diskCount++; views[i].replicaState == protocol.ReplicaVoter {
+			diskCount++
+			if views[i].replicaState == protocol.ReplicaVoter {
 				voterCount++
 			}
 		}

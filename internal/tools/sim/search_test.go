@@ -57,7 +57,8 @@ func forEachSearchSeed(defaultCount uint64, run func(seed uint64)) {
 
 // reportViolation fails t, and saves the trace that replay writes.
 func reportViolation(t *testing.T, seed uint64, violation *Violation, replay func(trace io.Writer)) {
-	if t.Errorf("seed %d: %v", seed, violation); *traceDirectory != "" {
+	t.Errorf("seed %d: %v", seed, violation)
+	if *traceDirectory != "" {
 		var trace bytes.Buffer
 		replay(&trace)
 		assert.NoError(t, os.WriteFile(filepath.Join(*traceDirectory, fmt.Sprint(seed, ".trace")), trace.Bytes(), 0o644))
@@ -77,7 +78,8 @@ func searchFromSeed(t *testing.T, seed uint64) (searchCount uint64) {
 		if isFirstRequest(m) && c.violation == nil && random.Float64() < searchRate {
 			searchCount++
 			var replay func(io.Writer)
-			if c.violation, replay = c.searchViolation(m.call.driver.key.index, random); c.violation != nil {
+			c.violation, replay = c.searchViolation(m.call.driver.key.index, random)
+			if c.violation != nil {
 				reportViolation(t, seed, c.violation, replay)
 			}
 		}
@@ -94,7 +96,8 @@ func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) (_ *Violation
 		next := state.fork(random.Uint64(), nil)
 		next.worsenKey(next.keys[keyIndex])
 		next.runUntil(drawOne(random, 10*next.drawExchangeTime(), 1500*time.Millisecond), nil)
-		if next.stopTasks(); next.violation != nil {
+		next.stopTasks()
+		if next.violation != nil {
 			return next.violation, func(io.Writer) {}
 		}
 		readSeed := random.Uint64()
@@ -103,7 +106,8 @@ func (c *cluster) searchViolation(keyIndex int, random *rand.Rand) (_ *Violation
 			return r.cluster.violation, func(trace io.Writer) { next.fork(readSeed, trace).runRandomRead(keyIndex) }
 		}
 		// The limit decays, or one unlucky read would end the search.
-		if highestCost--; r.outcome <= outcomeNotFound && r.countNeededRequests() >= highestCost {
+		highestCost--
+		if r.outcome <= outcomeNotFound && r.countNeededRequests() >= highestCost {
 			state, highestCost = next, r.countNeededRequests()
 		}
 	}
@@ -127,7 +131,8 @@ func (c *cluster) worsenKey(k *key) {
 		}
 	case 2:
 		s := c.drawServers(1)[0]
-		if s.crash(c.drawChance(0.5)); c.drawChance(0.5) {
+		s.crash(c.drawChance(0.5))
+		if c.drawChance(0.5) {
 			s.restart()
 		}
 	case 3:

@@ -123,10 +123,12 @@ func (r *clientRequest) computeDifficulty() int {
 	}
 	score := min((protocol.AllSlots&^reachable).Count(), 4) + min(roundCount, 6)
 	timeScore := score + int(elapsed/(200*time.Millisecond)) - 23
-	if score += r.countNeededRequests() + formerHolderCount + int(elapsed/time.Second) - 29; !r.kind.isRead() {
+	score += r.countNeededRequests() + formerHolderCount + int(elapsed/time.Second) - 29
+	if !r.kind.isRead() {
 		score = 0
 	}
-	if score = max(score, timeScore); score <= 0 {
+	score = max(score, timeScore)
+	if score <= 0 {
 		return 0
 	}
 	if (hasFailedMidway || c.hasEpochChangedSince(r.started)) && (r.kind.isRead() || r.kind.isUpdate()) {

@@ -33,7 +33,8 @@ func (c *cluster) newTask() *task {
 		defer c.recoverPanic()
 		for t.yield = yield; ; {
 			t.body(t)
-			if c.idleTasks = append(c.idleTasks, t); !yield(struct{}{}) {
+			c.idleTasks = append(c.idleTasks, t)
+			if !yield(struct{}{}) {
 				return
 			}
 		}
@@ -65,14 +66,16 @@ type waitGroup struct {
 }
 
 func (g *waitGroup) markDone() {
-	if g.pendingCount--; g.pendingCount == 0 && g.isWaiting {
+	g.pendingCount--
+	if g.pendingCount == 0 && g.isWaiting {
 		g.isWaiting = false
 		g.task.resume()
 	}
 }
 
 func (g *waitGroup) waitForAll() {
-	if g.isWaiting = g.pendingCount > 0; g.isWaiting {
+	g.isWaiting = g.pendingCount > 0
+	if g.isWaiting {
 		g.task.block()
 	}
 }

@@ -65,7 +65,8 @@ func (u *upload) drawRequest() *clientRequest {
 		return u.newAbort()
 	case c.drawChance(c.clients.conditionalRate):
 		write := c.newRequest(requestPut, u.objectKey)
-		if write.condition = c.drawCondition(write); c.drawChance(c.config.interruptionRate) {
+		write.condition = c.drawCondition(write)
+		if c.drawChance(c.config.interruptionRate) {
 			write.interruption = c.drawInterruption()
 		}
 		return u.newConditionalCompletion(write, c.drawVersionID(write.id))
@@ -89,7 +90,8 @@ func (u *upload) newAbort() *clientRequest {
 
 func (u *upload) abortUpload(e *executor) error {
 	err := new(u.newRecord(e)).DecideAbort()
-	if u.checkEnded(err); err == nil {
+	u.checkEnded(err)
+	if err == nil {
 		u.cluster.counters.add("upload: aborted")
 		u.isAborted = true
 		u.checkOutcome()
@@ -368,7 +370,8 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(
 		return protocol.ErrCopyInterrupted
 	}
 	get := j.cluster.newRequest(requestGet, j.partKey)
-	if get.verifiesBytes = true; j.executor.runStep(get).outcome != outcomeSuccess {
+	get.verifiesBytes = true
+	if j.executor.runStep(get).outcome != outcomeSuccess {
 		return errStepFailed
 	}
 	options, err := completeOptions(protocol.WriteOptions{Version: version})
@@ -388,7 +391,8 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 	}
 	// Fragments of earlier attempts may be collected, and links have the damage of their part.
 	for stripe, count := range write.toleratedLosses {
-		if write.toleratedLosses[stripe] = min(count, landingTolerance); linked != nil {
+		write.toleratedLosses[stripe] = min(count, landingTolerance)
+		if linked != nil {
 			write.toleratedLosses[stripe] = min(count, landingTolerance, linked.toleratedLosses[stripe])
 		}
 	}
@@ -397,7 +401,8 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 	}
 	isConditional := options.Condition != nil
 	j.executor.observeDriver = func(d *driver) {
-		if d.linked = linked; isConditional {
+		d.linked = linked
+		if isConditional {
 			write.version, write.isCommitSent = protocol.Version{ID: options.Version}, false
 			write.attachDriver(d)
 			d.onSend = func(m *message) bool {

@@ -50,7 +50,8 @@ func (r *clientRequest) hasLeftBy(instant time.Duration) bool {
 // checkFailedChanges requires that the first commit of r, of the state id, sorts after every change of its
 // key that its client has stopped waiting for before r began.
 func (r *clientRequest) checkFailedChanges(id *protocol.StateID) {
-	if r.sentID = *id; id.Version.IsZero() {
+	r.sentID = *id
+	if id.Version.IsZero() {
 		return
 	}
 	if r.restartsAge() {

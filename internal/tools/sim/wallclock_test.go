@@ -22,7 +22,8 @@ func runWithFastClock(t *testing.T, slots protocol.SlotSet, kind, laterKind requ
 		s.wait(failedChangeWindow)
 		later := s.change(1, laterKind)
 		s.restart(span(0, 1))
-		if s.requireConvergence(); laterKind == requestPut {
+		s.requireConvergence()
+		if laterKind == requestPut {
 			s.requireData(later)
 		} else {
 			s.requireVersion(s.v1, later)

@@ -86,7 +86,8 @@ func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		var stored *catalog.Change
-		if stored, err = l.ReadChange(sequence); err == nil && stored == nil {
+		stored, err = l.ReadChange(sequence)
+		if err == nil && stored == nil {
 			err = fmt.Errorf("entry %d of the catalog's log was deleted during its comparison: %w", sequence, object.ErrUnavailable)
 		} else if err == nil && !IsSameChange(*stored, change) {
 			err = &ConflictError{sequence, stored}
@@ -169,7 +170,8 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 		if err == nil {
 			secret, err = l.secretCipher.Open(nil, nil, secret, []byte(id))
 		}
-		if key.Secret = string(secret); err != nil {
+		key.Secret = string(secret)
+		if err != nil {
 			key.Secret = ""
 			slog.Warn("an access key in the catalog's log was encrypted with another cluster secret", "access_key_id", id)
 		}

@@ -34,7 +34,8 @@ func (l *Log) Trim(ctx context.Context, lastSequence int64, readCatalog func() (
 		err = l.advanceSnapshot(snapshotSequence, lastExpired, readCatalog)
 	}
 	for sequence := lastTrimmed + 1; err == nil && sequence <= lastExpired; sequence++ {
-		if err = ctx.Err(); err == nil {
+		err = ctx.Err()
+		if err == nil {
 			err = l.store.Delete(object.FormatLogKey(sequence), nil)
 		}
 	}

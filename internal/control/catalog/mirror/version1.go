@@ -47,7 +47,8 @@ func (l *Log) ApplyVersion1Records(contents *catalog.Contents) (fencedBuckets []
 		}
 	}
 	for index, bucket := range buckets {
-		if contents.Buckets[bucket.Name] = bucket; isFenced[index] {
+		contents.Buckets[bucket.Name] = bucket
+		if isFenced[index] {
 			fencedBuckets = append(fencedBuckets, bucket)
 		}
 	}

@@ -131,7 +131,8 @@ func (r *Reader) readTrailer() error {
 			return err
 		}
 		name, value, _ := strings.Cut(line, ":")
-		switch name = strings.ToLower(name); {
+		name = strings.ToLower(name)
+		switch {
 		case line == "":
 		case name == r.trailerName && name != "" && r.trailerValue == "":
 			r.trailerValue = strings.TrimSpace(value)

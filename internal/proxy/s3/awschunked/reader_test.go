@@ -32,7 +32,8 @@ func (v digestVerifier) VerifyTrailer(digest []byte, signature string) error {
 
 func encodeBody(data []byte, chunkSize int, trailerSeparator string) (body []byte) {
 	for _, chunk := range append(slices.Collect(slices.Chunk(data, chunkSize)), nil) {
-		if body = fmt.Appendf(body, "%x;chunk-signature=%x\r\n", len(chunk), sha256.Sum256(chunk)); chunk != nil {
+		body = fmt.Appendf(body, "%x;chunk-signature=%x\r\n", len(chunk), sha256.Sum256(chunk))
+		if chunk != nil {
 			body = append(append(body, chunk...), "\r\n"...)
 		}
 	}

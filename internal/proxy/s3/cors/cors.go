@@ -103,7 +103,8 @@ func (c *Configuration) FindRule(origin, method, requestHeaders string) *Rule {
 
 func (r *Rule) allowsHeaders(requestHeaders string) bool {
 	for name := range strings.SplitSeq(requestHeaders, ",") {
-		if name = strings.TrimSpace(name); name != "" && !matchAny(r.AllowedHeaders, name) {
+		name = strings.TrimSpace(name)
+		if name != "" && !matchAny(r.AllowedHeaders, name) {
 			return false
 		}
 	}

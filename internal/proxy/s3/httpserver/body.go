@@ -50,18 +50,22 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	case b.chunked == nil:
 		count, err = b.worker.input.readUnbuffered(buffer[:min(int64(len(buffer)), b.unreadLength)])
-		if b.unreadLength -= int64(count); b.isConsumed() {
+		b.unreadLength -= int64(count)
+		if b.isConsumed() {
 			return count, nil
 		}
 	default:
-		if count, err = b.chunked.Read(buffer); err == io.EOF {
-			if err = b.skipTrailer(); err == nil {
+		count, err = b.chunked.Read(buffer)
+		if err == io.EOF {
+			err = b.skipTrailer()
+			if err == nil {
 				b.unreadLength = 0
 				return count, io.EOF
 			}
 		}
 	}
-	if b.err = err; err == io.EOF {
+	b.err = err
+	if err == io.EOF {
 		b.err = io.ErrUnexpectedEOF
 	}
 	return count, b.err

@@ -28,7 +28,8 @@ func (e *Exchange) SendChunk(status int, data []byte) {
 
 // SendLastChunk sends data, which must not be empty, and ends a response that IsSendingChunks.
 func (e *Exchange) SendLastChunk(data []byte) {
-	if e.unsentLength = 0; e.worker.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
+	e.unsentLength = 0
+	if e.worker.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
 		e.unsentLength = -1
 	}
 }

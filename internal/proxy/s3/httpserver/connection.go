@@ -42,7 +42,8 @@ func newConnection(server *Server, accepted net.Conn) (c *connection, err error)
 		server: server, remoteAddress: accepted.RemoteAddr().String(),
 		socket: socket{Conn: accepted, stallTimeout: server.config.StallTimeout},
 	}
-	if c.stream = &c.socket; server.config.TLS != nil {
+	c.stream = &c.socket
+	if server.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.config.TLS)
 	}
 	c.socket.transport, err = server.openTransport(accepted, c)
@@ -58,7 +59,8 @@ func (c *connection) startServing() {
 	if !c.markIdle(c.getHeadTimeout()) {
 		c.interruptIfIdle()
 	}
-	if c.checkIdleDeadline(); !c.socket.transport.WatchInput() {
+	c.checkIdleDeadline()
+	if !c.socket.transport.WatchInput() {
 		c.server.workers.submitConnections([]*connection{c})
 	}
 }

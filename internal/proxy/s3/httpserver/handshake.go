@@ -49,7 +49,8 @@ func (s *socket) readHandshake(buffer []byte) (int, error) {
 	element := s.waiting.addTransport(s.transport)
 	count, err := s.retryRead(s.transport.ReadAvailable, buffer)
 	s.waiting.removeTransport(element)
-	if s.handshakeInput += count; err == nil {
+	s.handshakeInput += count
+	if err == nil {
 		err = s.beginHandshakeTurn()
 	}
 	if err != nil {
@@ -66,7 +67,8 @@ func (s *socket) beginHandshakeTurn() error {
 	// With a turn for every processor, the backlog would otherwise stay in the run queue and the listener's
 	// queue, which cannot shed.
 	runtime.Gosched()
-	if s.hasTurn = true; !hasStarted && s.transport.IsClosedByPeer() {
+	s.hasTurn = true
+	if !hasStarted && s.transport.IsClosedByPeer() {
 		return errAbandonedHandshake
 	}
 	return nil

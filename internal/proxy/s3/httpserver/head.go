@@ -63,7 +63,8 @@ func (w *worker) readHead() error {
 	if err := w.applyHeaders(); err != nil {
 		return err
 	}
-	if w.body.unreadLength = e.ContentLength; e.ContentLength < 0 {
+	w.body.unreadLength = e.ContentLength
+	if e.ContentLength < 0 {
 		w.body.chunked = httputil.NewChunkedReader(reader)
 	} else {
 		w.input.releaseEmptyReader()
@@ -74,7 +75,8 @@ func (w *worker) readHead() error {
 // acquireLargeHead counts the current request toward maxLargeHeadCount, until releaseLargeHead.
 func (w *worker) acquireLargeHead() bool {
 	if !w.hasLargeHead {
-		if w.hasLargeHead = w.server.largeHeadCount.Add(1) <= maxLargeHeadCount; !w.hasLargeHead {
+		w.hasLargeHead = w.server.largeHeadCount.Add(1) <= maxLargeHeadCount
+		if !w.hasLargeHead {
 			w.server.largeHeadCount.Add(-1)
 		}
 	}
@@ -101,7 +103,8 @@ func peekHead(reader *bufio.Reader) ([]byte, error) {
 		buffered, err := reader.Peek(max(reader.Buffered(), searchStart+1))
 		offset := bytes.IndexByte(buffered[searchStart:], '\n')
 		if offset < 0 {
-			if searchStart = len(buffered); err != nil {
+			searchStart = len(buffered)
+			if err != nil {
 				return nil, err
 			}
 			continue
@@ -169,14 +172,16 @@ func (w *worker) parseRequestLine(line string) error {
 	}
 	e := &w.exchange
 	e.Method = method
-	if e.RawPath, e.RawQuery, _ = strings.Cut(target, "?"); strings.HasPrefix(e.RawPath, "/") {
+	e.RawPath, e.RawQuery, _ = strings.Cut(target, "?")
+	if strings.HasPrefix(e.RawPath, "/") {
 		return nil
 	}
 	// The absolute form, which a client sends to a forward proxy.
 	scheme, authorityAndPath, _ := strings.Cut(e.RawPath, "://")
 	authority, path, _ := strings.Cut(authorityAndPath, "/")
 	isHTTP := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https")
-	if e.RawPath = "/" + path; !isHTTP || authority == "" || !strings.EqualFold(authority, e.Headers.Get("host")) {
+	e.RawPath = "/" + path
+	if !isHTTP || authority == "" || !strings.EqualFold(authority, e.Headers.Get("host")) {
 		return errors.New("the request target is neither a path nor a URL of the Host")
 	}
 	return nil
@@ -192,12 +197,14 @@ func (w *worker) applyHeaders() error {
 			hasHost = header.Value != ""
 		case "content-length":
 			length, err := strconv.ParseUint(header.Value, 10, 63)
-			if e.ContentLength, hasLength = int64(length), true; err != nil {
+			e.ContentLength, hasLength = int64(length), true
+			if err != nil {
 				return err
 			}
 		case "transfer-encoding":
 			// The length excludes the non-ASCII letters that fold to ASCII ones.
-			if isChunked = true; !w.isHTTP11 || len(header.Value) != len("chunked") || !strings.EqualFold(header.Value, "chunked") {
+			isChunked = true
+			if !w.isHTTP11 || len(header.Value) != len("chunked") || !strings.EqualFold(header.Value, "chunked") {
 				return errors.New("the transfer coding is not chunked in HTTP/1.1")
 			}
 		case "content-type":

@@ -51,7 +51,8 @@ func TestBytesOfLongHeadsInProgressAreBounded(t *testing.T) {
 	// runRequest calls nested, unless it is nil, while its request is in progress.
 	runRequest := func(headLength int, nested func()) (isRefused bool) {
 		server.config.Handler = func(exchange *Exchange) {
-			if isRefused = exchange.ExceedsHeadMemory; nested != nil {
+			isRefused = exchange.ExceedsHeadMemory
+			if nested != nil {
 				nested()
 			}
 		}

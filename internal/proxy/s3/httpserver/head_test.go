@@ -14,7 +14,8 @@ import (
 // parseHead also returns the input that follows the head.
 func parseHead(stream io.Reader) (w *worker, rest []byte, err error) {
 	w = &worker{connection: &connection{server: new(Server)}, input: input{stream: stream}}
-	if err = w.readHead(); err == nil {
+	err = w.readHead()
+	if err == nil {
 		rest, err = io.ReadAll(w.input.getReader())
 	}
 	return w, rest, err
@@ -36,7 +37,8 @@ func FuzzReadHead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		w, rest, err := parseHead(strings.NewReader(text))
 		segmented, segmentedRest, segmentedError := parseHead(iotest.OneByteReader(strings.NewReader(text)))
-		if require.Equal(t, err, segmentedError); err != nil {
+		require.Equal(t, err, segmentedError)
+		if err != nil {
 			return
 		}
 		require.Equal(t, []any{w.exchange.Headers, rest}, []any{segmented.exchange.Headers, segmentedRest})

@@ -91,7 +91,8 @@ type emptyLineTransport struct {
 }
 
 func (e *emptyLineTransport) ReadAvailable(destination []byte) (int, error) {
-	if e.remainingCount--; e.remainingCount < 0 {
+	e.remainingCount--
+	if e.remainingCount < 0 {
 		return 0, io.EOF
 	}
 	return copy(destination, "\r\n"), nil

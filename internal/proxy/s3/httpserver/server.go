@@ -133,7 +133,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	finished := make(chan struct{})
 	go func() {
 		s.active.Wait()
-		if s.workers.endAllWorkers(); s.poller != nil {
+		s.workers.endAllWorkers()
+		if s.poller != nil {
 			s.poller.Close()
 		}
 		close(finished)

@@ -112,7 +112,8 @@ func (s *socket) retryRead(read func([]byte) (int, error), buffer []byte) (int, 
 	for {
 		now, timeout := getUptime(), s.stallTimeout
 		if s.readMode == readUntilDeadline {
-			if timeout = s.readDeadline - now; timeout <= 0 {
+			timeout = s.readDeadline - now
+			if timeout <= 0 {
 				return 0, os.ErrDeadlineExceeded
 			}
 		}
@@ -123,7 +124,8 @@ func (s *socket) retryRead(read func([]byte) (int, error), buffer []byte) (int, 
 		}
 		s.waitStart.Store(int64(now))
 		err := s.transport.WaitForInput(timeout)
-		if s.waitStart.Store(0); err != nil {
+		s.waitStart.Store(0)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -144,7 +146,8 @@ func (s *socket) Write(data []byte) (int, error) {
 // It fails only after a whole stall timeout without progress.
 func (s *socket) writePair(first, second []byte) error {
 	// After a stall, the alert that closes a TLS connection would wait for another timeout.
-	if s.endHandshakeTurn(); s.writeError == nil {
+	s.endHandshakeTurn()
+	if s.writeError == nil {
 		s.writeError = s.writeUntilStall(first, second)
 	}
 	return s.writeError
@@ -157,7 +160,8 @@ func (s *socket) writeUntilStall(first, second []byte) error {
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		if stall += interval; err == nil || s.hasNewAcknowledgement() {
+		stall += interval
+		if err == nil || s.hasNewAcknowledgement() {
 			stall = 0
 			s.waitStart.Store(0)
 		} else if stall >= s.stallTimeout*time.Duration(1+min(s.acknowledgedBytes/bytesPerExtension, maxExtensionCount)) {

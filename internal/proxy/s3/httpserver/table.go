@@ -63,7 +63,8 @@ func (t *connectionTable) addConnection(c *connection) bool {
 			t.lastOverdue = time.Now()
 		}
 		if isOverdue || t.isRefusing() {
-			if c.isRefused = t.refusedCount < maxRefusedConnections; c.isRefused {
+			c.isRefused = t.refusedCount < maxRefusedConnections
+			if c.isRefused {
 				t.refusedCount++
 			}
 			return c.isRefused

@@ -42,7 +42,8 @@ func TestWaitingTLSConnectionHoldsOnlyItsPartialRecord(t *testing.T) {
 		for socket.availableCount = 0; len(actual) < len(expected); {
 			data := make([]byte, 1+random.IntN(20_000))
 			count, err := in.readAvailable(data)
-			if actual = append(actual, data[:count]...); err != nil {
+			actual = append(actual, data[:count]...)
+			if err != nil {
 				require.Equal(t, syscall.EAGAIN, err)
 				require.LessOrEqual(t, in.records.Cap(), in.records.Len()*5/4+64)
 				socket.availableCount = random.IntN(30_000)

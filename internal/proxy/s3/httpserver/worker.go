@@ -39,7 +39,8 @@ func (w *worker) serveConnection(c *connection) {
 		if cause := recover(); cause != nil {
 			c.server.config.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
-		if w.connection, w.input = nil, (input{}); !isWatched {
+		w.connection, w.input = nil, (input{})
+		if !isWatched {
 			c.releaseResources()
 		}
 	}()
@@ -61,7 +62,8 @@ func (w *worker) serveRequests() (isWatched bool) {
 			// A pipelining client would otherwise keep the processor for a whole time slice of the scheduler.
 			runtime.Gosched()
 		}
-		if hasServed = true; !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
+		hasServed = true
+		if !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
 			return false
 		}
 	}

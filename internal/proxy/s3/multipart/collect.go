@@ -143,7 +143,8 @@ func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelect
 			current = upload
 			isCurrentSelected, err = isSelected(upload, info)
 		}
-		if selectError = cmp.Or(selectError, err); err != nil || !isCurrentSelected {
+		selectError = cmp.Or(selectError, err)
+		if err != nil || !isCurrentSelected {
 			return
 		}
 		group.Go(func() error {

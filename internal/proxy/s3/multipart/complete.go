@@ -68,7 +68,8 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 	}
 	if errors.Is(err, object.ErrUnavailable) {
 		// A current version whose write was refused may lack fragments, which only a Compose lands again.
-		if _, err = u.composeObject(store, completion, digest); errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) {
+		_, err = u.composeObject(store, completion, digest)
+		if errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) {
 			return attributes, reportPossibleEffect(err)
 		}
 	}
@@ -220,7 +221,8 @@ func joinChecksums(parts []Part, algorithm checksum.Algorithm) checksum.Value {
 func checkSizes(parts []Part, completion *Completion) error {
 	var size int64
 	for index, part := range parts {
-		if size += part.Size; part.Size < minPartSize && index < len(parts)-1 {
+		size += part.Size
+		if part.Size < minPartSize && index < len(parts)-1 {
 			return s3err.EntityTooSmall.Errorf("part %d has %d bytes; the minimum is %d", part.Number, part.Size, minPartSize)
 		}
 	}
@@ -239,7 +241,8 @@ func buildAttributes(record Record, parts []Part, completion Completion) (metada
 	attributes := metadata.Attributes{MD5: [16]byte(etagHash.Sum(nil)), PartCount: len(parts), PartSizes: metadata.EncodePartSizes(sizes)}
 	expected := completion.ExpectedChecksum
 	if record.Algorithm == checksum.None {
-		if record.Algorithm = expected.Algorithm; record.Algorithm == checksum.None {
+		record.Algorithm = expected.Algorithm
+		if record.Algorithm == checksum.None {
 			return attributes, nil
 		}
 		record.IsComposite = !record.Algorithm.IsCRC() || completion.ExpectedChecksumType == metadata.FormatChecksumType(true)

@@ -59,7 +59,8 @@ func compileAutomaton(patterns []string) *automaton {
 	var word *stateWord
 	var bit uint64
 	addState := func() {
-		if bit <<= 1; bit == 0 {
+		bit <<= 1
+		if bit == 0 {
 			a.words = append(a.words, stateWord{})
 			word, bit = &a.words[len(a.words)-1], 1
 		}

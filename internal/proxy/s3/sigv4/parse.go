@@ -84,7 +84,8 @@ func (v *Verifier) parseHeader(headers httpheader.List, authorization string, no
 			return signature, s3err.AuthorizationHeaderMalformed.Errorf("unknown field %.64q", name)
 		}
 	}
-	if signature.timestamp, found = headers.Lookup("x-amz-date"); !found {
+	signature.timestamp, found = headers.Lookup("x-amz-date")
+	if !found {
 		if date, err := http.ParseTime(headers.Get("date")); err == nil {
 			signature.timestamp = date.UTC().Format(timestampLayout)
 		}
@@ -100,7 +101,8 @@ func (v *Verifier) parseHeader(headers httpheader.List, authorization string, no
 		return signature, s3err.RequestTimeTooSkewed.Errorf("request time %s differs from server time %s by more than %s",
 			signature.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
 	}
-	if signature.payloadHash, found = headers.Lookup("x-amz-content-sha256"); !found {
+	signature.payloadHash, found = headers.Lookup("x-amz-content-sha256")
+	if !found {
 		return signature, s3err.InvalidRequest.Errorf("the x-amz-content-sha256 header is required")
 	}
 	return signature, nil

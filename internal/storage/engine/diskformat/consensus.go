@@ -19,7 +19,8 @@ const (
 // AppendConsensus appends c, in 17 bytes if it is finished, and has neither a guard nor decisions.
 func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 	buffer = append(buffer, codec.PackFlags(c.Accepted != c.Promise, c.Proposal != nil, c.Proposal != nil && c.Proposal.IsCreate, !c.Guarded.IsZero(), !c.Reserved.IsZero(), c.Decisions != "", !c.WriteWatermark.IsZero()))
-	if buffer = appendPair(buffer, c.Promise.Round.Nanos(), c.Promise.Nonce); c.Accepted != c.Promise {
+	buffer = appendPair(buffer, c.Promise.Round.Nanos(), c.Promise.Nonce)
+	if c.Accepted != c.Promise {
 		buffer = appendPair(buffer, c.Accepted.Round.Nanos(), c.Accepted.Nonce)
 	}
 	if c.Proposal != nil {
@@ -44,7 +45,8 @@ func AppendConsensus(buffer []byte, c *protocol.Consensus) []byte {
 func (r *Reader) ReadConsensus() *protocol.Consensus {
 	flags := r.ReadEnum("consensus_flags", consensusHasWriteWatermark<<1-1)
 	c := &protocol.Consensus{Promise: r.readBallot()}
-	if c.Accepted = c.Promise; flags&consensusHasOtherAccepted != 0 {
+	c.Accepted = c.Promise
+	if flags&consensusHasOtherAccepted != 0 {
 		c.Accepted = r.readBallot()
 	}
 	if flags&consensusHasProposal != 0 {
@@ -57,7 +59,8 @@ func (r *Reader) ReadConsensus() *protocol.Consensus {
 		c.Reserved = protocol.Reservation{Write: r.ReadStateID(), Update: r.ReadStateID()}
 	}
 	if flags&consensusHasDecisions != 0 {
-		if c.Decisions = r.ReadString(protocol.MaxDecisionsLength); c.Decisions == "" {
+		c.Decisions = r.ReadString(protocol.MaxDecisionsLength)
+		if c.Decisions == "" {
 			r.Fail("consensus has an empty list of decisions")
 		}
 	}

@@ -65,7 +65,8 @@ func (r *Reader) ReadStateID() (id protocol.StateID) {
 // AppendConfirmed appends confirmed, in one byte if it equals reference.
 func AppendConfirmed(buffer []byte, confirmed, reference *protocol.StateID) []byte {
 	isDifferent := *confirmed != *reference
-	if buffer = codec.AppendBool(buffer, isDifferent); isDifferent {
+	buffer = codec.AppendBool(buffer, isDifferent)
+	if isDifferent {
 		buffer = AppendStateID(buffer, confirmed)
 	}
 	return buffer
@@ -81,7 +82,8 @@ func (r *Reader) ReadConfirmed(reference *protocol.StateID) protocol.StateID {
 
 // AppendState appends state, whose marker and values may be absent.
 func AppendState(buffer []byte, state *protocol.State) []byte {
-	if buffer = AppendStateID(buffer, &state.ID); state.Marker != nil && len(state.Marker.Ancestors) > 0 {
+	buffer = AppendStateID(buffer, &state.ID)
+	if state.Marker != nil && len(state.Marker.Ancestors) > 0 {
 		buffer = AppendAncestors(append(buffer, markerHasAncestors), state.Marker.Ancestors)
 	}
 	switch {
@@ -138,7 +140,8 @@ func appendLiveMarker(buffer []byte, marker *protocol.Marker) []byte {
 		if holder == (protocol.Holder{}) {
 			continue
 		}
-		if present.Add(protocol.Slot(index)); holder.Slot != protocol.Slot(index) {
+		present.Add(protocol.Slot(index))
+		if holder.Slot != protocol.Slot(index) {
 			handedOff.Add(protocol.Slot(index))
 		}
 	}
@@ -160,7 +163,8 @@ func (r *Reader) readLiveMarker() *protocol.Marker {
 	present, handedOff := r.ReadSlotSet(), r.ReadSlotSet()
 	for index := range present.All() {
 		holder := &marker.Holders[index]
-		if holder.Slot = index; handedOff.Contains(index) {
+		holder.Slot = index
+		if handedOff.Contains(index) {
 			holder.Slot = r.ReadSlot()
 		}
 		holder.Boot = protocol.BootID(r.ReadUint64())

@@ -23,7 +23,8 @@ func (d Directory) GetPath(name string) string { return d.FS.PathJoin(d.Path, na
 func CreateDirectory(fileSystem vfs.FS, path string) error {
 	_, err := fileSystem.Stat(path)
 	if parent := fileSystem.PathDir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err = CreateDirectory(fileSystem, parent); err == nil {
+		err = CreateDirectory(fileSystem, parent)
+		if err == nil {
 			err = fileSystem.MkdirAll(path, 0o700)
 		}
 		if err == nil {

@@ -75,7 +75,8 @@ func (m *CallMonitor) ReadCached(file *vfs.File, descriptor uintptr, buffer []by
 	if descriptor != vfs.InvalidFd && !m.admitRead() {
 		return 0
 	}
-	if count = readCached(file, descriptor, buffer, offset); count < len(buffer) {
+	count = readCached(file, descriptor, buffer, offset)
+	if count < len(buffer) {
 		m.missCount.Add(1)
 	}
 	return count

@@ -23,7 +23,8 @@ func WriteAndSync(file vfs.File, data []byte, offset, chunkBytes int64) error {
 		if _, err := file.WriteAt(chunk, offset); err != nil {
 			return err
 		}
-		if data = data[len(chunk):]; len(data) == 0 {
+		data = data[len(chunk):]
+		if len(data) == 0 {
 			return file.SyncData()
 		}
 		startWriteback(file, offset, int64(len(chunk)))

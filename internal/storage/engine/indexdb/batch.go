@@ -39,7 +39,8 @@ func (b *Batch) Set(key, value []byte) {
 
 // Put deletes key if value is empty.
 func (b *Batch) Put(key, value []byte) {
-	if b.Set(key, value); len(value) == 0 {
+	b.Set(key, value)
+	if len(value) == 0 {
 		b.records[len(b.records)-1].valueLength = -1
 	}
 }

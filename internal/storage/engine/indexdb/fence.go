@@ -40,7 +40,8 @@ func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		f.instance.fenceIfFailed(diskio.SyncDirectory(f, f.PathDir(name)))
 	}
 	file, err := f.FS.Create(name, category)
-	if f.instance.fenceIfFailed(err); err != nil {
+	f.instance.fenceIfFailed(err)
+	if err != nil {
 		return vfs.NewMem().Create("discarded", category)
 	}
 	return fencedFile{file, f.instance}, nil

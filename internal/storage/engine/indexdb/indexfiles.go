@@ -30,7 +30,8 @@ func (o *obsoleteTables) cancelInstance() {
 func (o *obsoleteTables) removeInstance(fileSystem vfs.FS) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.instanceCount--; o.instanceCount <= 1 {
+	o.instanceCount--
+	if o.instanceCount <= 1 {
 		for _, path := range o.paths {
 			_ = fileSystem.Remove(path) // The next instance removes a table that remains.
 		}

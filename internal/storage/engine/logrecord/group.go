@@ -83,7 +83,8 @@ func (r *GroupReader) Read(offset, length uint32) ([]byte, error) {
 		size := int(max(length, searchBytes))
 		r.Window, r.windowOffset = slices.Grow(r.Window[:0], size)[:size], offset
 		count, err := r.File.ReadAt(r.Window, int64(offset))
-		if r.Window = r.Window[:count]; err != nil && !errors.Is(err, io.EOF) {
+		r.Window = r.Window[:count]
+		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("read segment=%016x at offset=%d: %w", r.Segment, offset, err)
 		}
 	}
@@ -98,7 +99,8 @@ func (r *GroupReader) FindHeader(offset uint32) (header GroupHeader, isFound boo
 		if len(data) < GroupHeaderBytes {
 			return GroupHeader{}, false, err
 		}
-		if header, isFound = decodeGroupHeader(data, Position{r.Segment, offset}); isFound {
+		header, isFound = decodeGroupHeader(data, Position{r.Segment, offset})
+		if isFound {
 			return header, true, nil
 		}
 	}
@@ -114,7 +116,8 @@ func (r *GroupReader) FindGroup(offset uint32) (header GroupHeader, isFound bool
 			return GroupHeader{}, false, err
 		}
 		start := Position{r.Segment, offset}
-		if header, isFound = decodeGroupHeader(data, start); isFound {
+		header, isFound = decodeGroupHeader(data, start)
+		if isFound {
 			return header, true, nil
 		}
 		if [GroupHeaderBytes]byte(data) == [GroupHeaderBytes]byte{} {
@@ -135,7 +138,8 @@ func (r *GroupReader) measureRecords(start uint32) (length uint32, _ error) {
 			return length, err
 		}
 		location := protocol.Location{Segment: r.Segment, Offset: start + length, Length: GetLength(data)}
-		if data, err = r.Read(location.Offset, location.Length); err != nil || VerifyChecksum(data, location) != nil {
+		data, err = r.Read(location.Offset, location.Length)
+		if err != nil || VerifyChecksum(data, location) != nil {
 			return length, err
 		}
 		length += location.Length

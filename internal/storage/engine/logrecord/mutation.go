@@ -10,16 +10,20 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	switch m.Kind {
 	case protocol.MutationCommit:
-		if buffer = diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID); m.JoinEpoch != 0 || m.ChecksFence {
-			if buffer = codec.AppendUvarint(buffer, uint64(m.JoinEpoch)); m.ChecksFence {
+		buffer = diskformat.AppendConfirmed(diskformat.AppendState(buffer, &m.State), &m.Confirmed, &m.State.ID)
+		if m.JoinEpoch != 0 || m.ChecksFence {
+			buffer = codec.AppendUvarint(buffer, uint64(m.JoinEpoch))
+			if m.ChecksFence {
 				return codec.AppendBool(buffer, true)
 			}
 		}
 	case protocol.MutationConfirm:
 		return append(codec.AppendBool(diskformat.AppendStateID(buffer, &m.Confirmed), m.Complete), byte(m.Home))
 	case protocol.MutationDropFragment:
-		if buffer = appendFragmentID(buffer, &m.Fragment); m.KeepsLaterLanding {
-			if buffer = diskformat.AppendInstant(buffer, m.Fragment.Landed); m.KeepsCommitted {
+		buffer = appendFragmentID(buffer, &m.Fragment)
+		if m.KeepsLaterLanding {
+			buffer = diskformat.AppendInstant(buffer, m.Fragment.Landed)
+			if m.KeepsCommitted {
 				return codec.AppendBool(buffer, true)
 			}
 		}
@@ -32,7 +36,8 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 	case protocol.MutationAbstain:
 		return append(buffer, byte(m.Abstention))
 	case protocol.MutationForget:
-		if buffer = diskformat.AppendStateID(buffer, &m.State.ID); m.KeepsFragments {
+		buffer = diskformat.AppendStateID(buffer, &m.State.ID)
+		if m.KeepsFragments {
 			return codec.AppendBool(buffer, true)
 		}
 	}
@@ -40,17 +45,20 @@ func appendMutation(buffer []byte, m *protocol.Mutation) []byte {
 }
 
 func readMutation(reader *diskformat.Reader, m *protocol.Mutation) {
-	switch m.Kind = protocol.MutationKind(reader.ReadUint8()); m.Kind {
+	m.Kind = protocol.MutationKind(reader.ReadUint8())
+	switch m.Kind {
 	case protocol.MutationCommit:
 		m.State = reader.ReadState()
-		if m.Confirmed = reader.ReadConfirmed(&m.State.ID); reader.Len() != 0 {
+		m.Confirmed = reader.ReadConfirmed(&m.State.ID)
+		if reader.Len() != 0 {
 			m.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
 			m.ChecksFence = reader.Len() != 0 && reader.ReadBool()
 		}
 	case protocol.MutationConfirm:
 		m.Confirmed, m.Complete, m.Home = reader.ReadStateID(), reader.ReadBool(), reader.ReadSlot()
 	case protocol.MutationDropFragment:
-		if readFragmentID(reader, &m.Fragment); reader.Len() != 0 {
+		readFragmentID(reader, &m.Fragment)
+		if reader.Len() != 0 {
 			m.KeepsLaterLanding, m.Fragment.Landed = true, reader.ReadInstant()
 			m.KeepsCommitted = reader.Len() != 0 && reader.ReadBool()
 		}

@@ -123,7 +123,8 @@ func (r *Record) appendLand(buffer []byte) []byte {
 		buffer = codec.AppendUint64(buffer, uint64(r.BlobID))
 	}
 	if r.Kind == KindComposition {
-		if buffer = AppendExtents(buffer, r.Children); r.IsMove() {
+		buffer = AppendExtents(buffer, r.Children)
+		if r.IsMove() {
 			buffer = AppendLocation(buffer, r.MovedFrom)
 		}
 		return buffer
@@ -131,7 +132,8 @@ func (r *Record) appendLand(buffer []byte) []byte {
 	if r.Kind == KindPiece {
 		buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(r.PieceOffset)), r.HasMore)
 	}
-	if buffer = append(buffer, diskio.PackFlag(r.IsMove(), landIsMove)|diskio.PackFlag(fragment.HasCopy, landHasCopy)); r.IsMove() {
+	buffer = append(buffer, diskio.PackFlag(r.IsMove(), landIsMove)|diskio.PackFlag(fragment.HasCopy, landHasCopy))
+	if r.IsMove() {
 		buffer = AppendLocation(buffer, r.MovedFrom)
 	}
 	return buffer
@@ -169,7 +171,8 @@ func (r *Record) readLand(reader *diskformat.Reader) {
 		r.BlobID = BlobID(reader.ReadUint64())
 	}
 	if r.Kind == KindComposition {
-		if r.Children = ReadExtents(reader); reader.Len() != 0 {
+		r.Children = ReadExtents(reader)
+		if reader.Len() != 0 {
 			r.MovedFrom = ReadLocation(reader)
 		}
 		return
@@ -178,7 +181,8 @@ func (r *Record) readLand(reader *diskformat.Reader) {
 		r.PieceOffset, r.HasMore = reader.ReadSize(), reader.ReadBool()
 	}
 	flags := reader.ReadEnum("land_flags", landIsMove|landHasCopy)
-	if r.Mutation.Fragment.HasCopy = flags&landHasCopy != 0; flags&landIsMove != 0 {
+	r.Mutation.Fragment.HasCopy = flags&landHasCopy != 0
+	if flags&landIsMove != 0 {
 		r.MovedFrom = ReadLocation(reader)
 	}
 }

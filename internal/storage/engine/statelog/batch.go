@@ -78,7 +78,8 @@ func (b *Batch) ReserveCapacity(byteCount, updateCount int) {
 
 func (b *Batch) addRecord(r *Record, update *tableUpdate) {
 	offset := len(b.Data)
-	if b.Data = r.AppendTo(b.Data, b.index.Log.Salt); r.Kind == KindPut {
+	b.Data = r.AppendTo(b.Data, b.index.Log.Salt)
+	if r.Kind == KindPut {
 		update.entry.setRecord(b.Next.End+int64(offset), len(b.Data)-offset)
 	}
 	b.updates = append(b.updates, *update)
@@ -103,7 +104,8 @@ func (b *Batch) CopyOldestRecords(x *Index, allowanceBytes, maxCopiedBytes int64
 	var candidates []TableEntry
 	ahead := Lookahead{Index: x, Kind: byte(KindPut), Alignment: StateAlignment}
 	for b.Next.Start < limit && b.shouldCompact(allowanceBytes, limit) {
-		if b.IsCopyLimited = int64(len(b.Data)) >= maxCopiedBytes; b.IsCopyLimited {
+		b.IsCopyLimited = int64(len(b.Data)) >= maxCopiedBytes
+		if b.IsCopyLimited {
 			break
 		}
 		ahead.Advance(reader.Window)

@@ -55,7 +55,8 @@ func (t *BootTable) appendBoot(buffer []byte, boot protocol.BootID, hintIndex in
 		code = t.AssignCode(boot)
 		t.hints[hintIndex].Store(code)
 	}
-	if buffer = codec.AppendUvarint(buffer, uint64(code)<<1|uint64(diskio.PackFlag(flag, 1))); code == 0 {
+	buffer = codec.AppendUvarint(buffer, uint64(code)<<1|uint64(diskio.PackFlag(flag, 1)))
+	if code == 0 {
 		buffer = codec.AppendUint64(buffer, uint64(boot))
 	}
 	return buffer

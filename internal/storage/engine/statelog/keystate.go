@@ -57,7 +57,8 @@ func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, s
 	for index := range state.Fragments {
 		fragment := &state.Fragments[index]
 		isOtherVersion := id.Version != fragment.GetVersion()
-		if buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion); isOtherVersion {
+		buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion)
+		if isOtherVersion {
 			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
 		}
 		uptime := uint64(fragment.Landed.Uptime)
@@ -65,7 +66,8 @@ func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, s
 			uptime |= damagedUptimeFlag
 		}
 		hasRank := isOtherVersion && fragment.Rank != 0
-		if buffer = append(buffer, byte(fragment.Index)|diskio.PackFlag(fragment.HasCopy, copyIndexFlag)|diskio.PackFlag(hasRank, rankIndexFlag)); hasRank {
+		buffer = append(buffer, byte(fragment.Index)|diskio.PackFlag(fragment.HasCopy, copyIndexFlag)|diskio.PackFlag(hasRank, rankIndexFlag))
+		if hasRank {
 			buffer = codec.AppendUint64(buffer, fragment.Rank)
 		}
 		buffer = codec.AppendUvarint(buffer, uptime)
@@ -87,7 +89,8 @@ func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) 
 	buffer = diskformat.AppendSlotSet(buffer, present)
 	for index := range present.All() {
 		holder := marker.Holders[index]
-		if buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index); holder.Slot != index {
+		buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index)
+		if holder.Slot != index {
 			buffer = append(buffer, byte(holder.Slot))
 		}
 	}
@@ -119,7 +122,8 @@ func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 	flags := reader.ReadUint8()
 	state.Complete, state.Abstention, *id = flags&stateIsComplete != 0, reader.ReadReplicaState(), reader.ReadStateID()
 	state.Confirmed, state.State.Marker = reader.ReadConfirmed(id), nil
-	if state.JoinEpoch = 0; flags&stateHasJoinEpoch != 0 {
+	state.JoinEpoch = 0
+	if flags&stateHasJoinEpoch != 0 {
 		state.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
 	}
 	if flags&stateHasMarker != 0 {
@@ -131,7 +135,8 @@ func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 			b.Marker.Ancestors = reader.ReadAncestors()
 		}
 	}
-	if state.Consensus = nil; flags&stateHasConsensus != 0 {
+	state.Consensus = nil
+	if flags&stateHasConsensus != 0 {
 		state.Consensus = reader.ReadConsensus()
 	}
 	if state.State.IsLive() {
@@ -164,7 +169,8 @@ func readLiveMarker(reader *diskformat.Reader, boots []protocol.BootID, marker *
 	reader.ReadLayout(marker)
 	for index := range reader.ReadSlotSet().All() {
 		boot, isHandedOff := readBoot(reader, boots)
-		if marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot}); isHandedOff {
+		marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot})
+		if isHandedOff {
 			marker.Holders[index].Slot = reader.ReadSlot()
 		}
 	}
@@ -176,7 +182,8 @@ func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version pr
 		version = protocol.Version{ID: reader.ReadVersionID(), Timestamp: reader.ReadDataTimestamp()}
 	}
 	index := reader.ReadUint8()
-	if fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag)), index&copyIndexFlag != 0; fragment.Index >= protocol.SlotCount {
+	fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag)), index&copyIndexFlag != 0
+	if fragment.Index >= protocol.SlotCount {
 		reader.Fail("fragment_index=%d is not a slot", fragment.Index)
 	}
 	if index&rankIndexFlag != 0 {

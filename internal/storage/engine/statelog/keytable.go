@@ -172,7 +172,8 @@ func (t *KeyTable) removeEntry(fingerprint uint32, sequence Sequence) {
 		t.setSlot(index, &t.slots[index+1])
 	}
 	t.slots[index] = TableEntry{}
-	if t.count--; (t.count+overflowSlotCount)*100 < t.homeCount*minLoadPercent {
+	t.count--
+	if (t.count+overflowSlotCount)*100 < t.homeCount*minLoadPercent {
 		t.resize()
 	}
 }
@@ -215,10 +216,12 @@ func (t *KeyTable) FindOldest(filter Filter, omitted protocol.SlotSet, start Seq
 		exact := uint64(0)
 		for index := run * slotsPerSummary; index < min((run+1)*slotsPerSummary, len(t.slots)); index++ {
 			e := &t.slots[index]
-			if exact = mergeSummaries(exact, e.Packed); e.Packed&flags != flags || e.GetSequence()-start-1 >= width || e.isSettledWith(omitted) {
+			exact = mergeSummaries(exact, e.Packed)
+			if e.Packed&flags != flags || e.GetSequence()-start-1 >= width || e.isSettledWith(omitted) {
 				continue
 			}
-			if oldest = append(oldest, *e); len(oldest) == 2*limit {
+			oldest = append(oldest, *e)
+			if len(oldest) == 2*limit {
 				truncate()
 				width = oldest[limit-1].GetSequence() - start
 			}

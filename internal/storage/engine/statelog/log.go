@@ -236,7 +236,8 @@ func (l *Log) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool
 // readWholeRecord reads into buffer, or into a larger one if the record at offset exceeds it.
 func (l *Log) readWholeRecord(file vfs.File, buffer []byte, offset int64) (_ []byte, count int, err error) {
 	defer l.Monitor.EndCall(l.Monitor.BeginCall())
-	if count, err = file.ReadAt(buffer, offset); count < len(buffer) || int(logrecord.GetLength(buffer)) <= count {
+	count, err = file.ReadAt(buffer, offset)
+	if count < len(buffer) || int(logrecord.GetLength(buffer)) <= count {
 		return buffer, count, err
 	}
 	length := int64(logrecord.GetLength(buffer))
@@ -272,7 +273,8 @@ func (l *Log) PunchFailedAppends(end int64) error {
 		if length := end - f.Start; err == nil && info.Size() > length {
 			err = diskio.WithPunchedFile(l.FS, l.GetFilePath(f.Start), func(file vfs.File) error { return diskio.PunchHole(file, length, info.Size()-length) })
 		}
-		if end = f.Start; err != nil {
+		end = f.Start
+		if err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,8 @@ type Lookahead struct {
 
 // Advance takes the unverified bytes from the current record on, once for each record.
 func (l *Lookahead) Advance(data []byte) {
-	if l.remainingCount--; l.remainingCount > 0 {
+	l.remainingCount--
+	if l.remainingCount > 0 {
 		return
 	}
 	l.remainingCount = 0

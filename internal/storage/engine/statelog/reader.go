@@ -56,12 +56,14 @@ func (s *Reader) fillWindow(length int) error {
 			return err
 		}
 	}
-	if length = max(length, readAheadBytes); index+1 < len(files) {
+	length = max(length, readAheadBytes)
+	if index+1 < len(files) {
 		length = int(min(int64(length), files[index+1].Start-s.Position))
 	}
 	s.memory = slices.Grow(s.memory[:0], length)
 	count, err := files[index].File.ReadAt(s.memory[:length], s.Position-files[index].Start)
-	if s.Window = s.memory[:count]; err != nil && !errors.Is(err, io.EOF) {
+	s.Window = s.memory[:count]
+	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read the state log at position=%d: %w", s.Position, err)
 	}
 	return nil

@@ -25,14 +25,16 @@ func getSlotBytes(slots []TableEntry) []byte {
 }
 
 func allocateSlots(count int) []TableEntry {
-	if heap.Charge(getHeapCharge(count)); !isMapped(count) {
+	heap.Charge(getHeapCharge(count))
+	if !isMapped(count) {
 		return make([]TableEntry, count)
 	}
 	return unsafe.Slice((*TableEntry)(unsafe.Pointer(unsafe.SliceData(diskio.MapAnonymous(count*tableEntryBytes)))), count)
 }
 
 func freeSlots(slots []TableEntry) {
-	if heap.Charge(-getHeapCharge(len(slots))); isMapped(len(slots)) {
+	heap.Charge(-getHeapCharge(len(slots)))
+	if isMapped(len(slots)) {
 		diskio.UnmapAnonymous(getSlotBytes(slots))
 	}
 }

@@ -73,7 +73,8 @@ func (c *Client) connect(task *eventloop.Task, preferredIndex uint64, now time.D
 			if !includeAvoided && now < endpoint.avoidUntil {
 				continue
 			}
-			if result, err = endpoint.acquireConnection(task, now); err == nil {
+			result, err = endpoint.acquireConnection(task, now)
+			if err == nil {
 				return endpointIndex, result, nil
 			}
 			endpoint.avoidUntil = max(endpoint.avoidUntil, c.log.Now()+redialDelay)
@@ -94,7 +95,8 @@ func (s *Session) CreateBucket() error {
 	s.begin(connection)
 	defer s.releaseParser()
 	s.client.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
-	if _, err = connection.stream.Write(s.message); err == nil {
+	_, err = connection.stream.Write(s.message)
+	if err == nil {
 		err = s.readHeader()
 	}
 	if err == nil && s.header.StatusCode()/100 != 2 && s.header.StatusCode() != http.StatusConflict {

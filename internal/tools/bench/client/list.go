@@ -27,7 +27,8 @@ func (s *Session) ListPage(dataset *workload.Dataset, key uint32) error {
 	s.message.appendRequestLine(http.MethodGet, s.request.path, "?"+query, endpoint.host)
 	dialect.appendSignature(&s.message, http.MethodGet, query, &s.request)
 	s.message.append("\r\n")
-	if _, err = connection.stream.Write(s.message); err == nil {
+	_, err = connection.stream.Write(s.message)
+	if err == nil {
 		err = s.readHeader()
 	}
 	if err != nil {

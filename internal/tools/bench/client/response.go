@@ -56,7 +56,8 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 		return s.readObject(operation)
 	case operation.Kind.IsPut():
 		var valid bool
-		if operation.ETagHash, valid = s.hashETag(); !valid { // VerifyPutETag checks the value
+		operation.ETagHash, valid = s.hashETag()
+		if !valid { // VerifyPutETag checks the value
 			return 0, newWrongAnswer("PUT returned ETag %q, which is not an MD5", s.header.Peek("ETag"))
 		}
 	}
@@ -94,17 +95,20 @@ func (s *Session) readObject(operation *history.Operation) (int64, error) {
 
 func (s *Session) readVersionHeaders(operation *history.Operation) error {
 	var valid bool
-	if operation.DataID, valid = parseNumber(s.header.ContentType(), contentTypePrefix); !valid {
+	operation.DataID, valid = parseNumber(s.header.ContentType(), contentTypePrefix)
+	if !valid {
 		return newWrongAnswer("Content-Type %q names no write", s.header.ContentType())
 	}
-	if operation.ETagHash, valid = s.hashETag(); !valid {
+	operation.ETagHash, valid = s.hashETag()
+	if !valid {
 		return newWrongAnswer("ETag %q is not an MD5", s.header.Peek("ETag"))
 	}
 	s.lastRead = version{operation.DataID, s.digest}
 	tagHeader, valuePrefix := s.client.dialect.getTagHeader()
 	tags := s.header.Peek(tagHeader)
 	isECStore := s.client.cluster.System == SystemECStore
-	if operation.TagID, _ = parseNumber(tags, valuePrefix); operation.TagID == 0 && (isECStore || len(tags) > 0) {
+	operation.TagID, _ = parseNumber(tags, valuePrefix)
+	if operation.TagID == 0 && (isECStore || len(tags) > 0) {
 		return newWrongAnswer("%s %q names no write", tagHeader, tags)
 	}
 	if isECStore && operation.BackendRequests == 0 {
@@ -157,7 +161,8 @@ func VerifyPutETag(dataset *workload.Dataset, put *history.Operation) error {
 		offset += int64(length)
 	}
 	digest, returnedHash := bodyMD5.Sum(nil), put.ETagHash
-	if put.ETagHash = crc32.ChecksumIEEE(digest); put.Outcome == history.OK && returnedHash != put.ETagHash {
+	put.ETagHash = crc32.ChecksumIEEE(digest)
+	if put.Outcome == history.OK && returnedHash != put.ETagHash {
 		put.Outcome = history.WrongAnswer
 		return newWrongAnswer("PUT returned an ETag other than the MD5 of its body, %x", digest)
 	}
@@ -199,7 +204,8 @@ func (s *Session) readBody(sink io.Writer) error {
 		}
 		consumed, _ := s.reader.Discard(len(buffered))
 		remaining -= consumed
-		if sinceDeadline += consumed; sinceDeadline >= progressQuantum {
+		sinceDeadline += consumed
+		if sinceDeadline >= progressQuantum {
 			sinceDeadline = 0
 			s.extendDeadline()
 		}

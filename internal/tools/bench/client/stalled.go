@@ -32,7 +32,8 @@ func (c *Client) OpenStalledConnection(ctx context.Context, endpointIndex int, r
 		stream = tls.Client(socket, endpoint.tlsConfig)
 	}
 	session.encodeRequest(*request, endpoint, new(history.Operation))
-	if err = socket.SetDeadline(time.Now().Add(c.timeout)); err == nil {
+	err = socket.SetDeadline(time.Now().Add(c.timeout))
+	if err == nil {
 		_, err = stream.Write(session.message)
 	}
 	return socket, err

@@ -125,7 +125,8 @@ func (t *Task) waitUntil(wakeTime time.Time) bool {
 func (l *Loop) Run() {
 	for timeout := time.Duration(0); len(l.tasks) > 0; {
 		eventCount := l.pollWithTimeout(timeout)
-		if timeout = 0; l.hasBacklog(eventCount) {
+		timeout = 0
+		if l.hasBacklog(eventCount) {
 			continue
 		} else if eventCount > 0 && len(l.tasks) >= minBatchedTaskCount {
 			SleepThread(BatchInterval)

@@ -79,7 +79,8 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 		if a.DiskBytes, err = measureDiskUse(servers); err != nil {
 			return err
 		}
-		if err = a.checkLimits(); err == nil || time.Now().After(deadline) || !sleepUnlessCancelled(ctx, auditRetryInterval) {
+		err = a.checkLimits()
+		if err == nil || time.Now().After(deadline) || !sleepUnlessCancelled(ctx, auditRetryInterval) {
 			return err
 		}
 	}

@@ -168,7 +168,8 @@ func exceedsTolerance(events []*Event, servers []string, window interval, getInt
 		instant, impairedCount := max(getInterval(candidate).start, window.start), 0
 		for _, process := range servers {
 			if slices.ContainsFunc(events, func(event *Event) bool { return event.Process == process && getInterval(event).contains(instant) }) {
-				if impairedCount++; impairedCount > maxImpairedServers {
+				impairedCount++
+				if impairedCount > maxImpairedServers {
 					return true
 				}
 			}

@@ -89,7 +89,8 @@ func (i *Injector) indexProcesses(clusterPath string) {
 		if !t.isRunning() {
 			continue // stopped on purpose before the run
 		}
-		if i.targets[t.ID] = t; t.Role == clusterfile.RoleStorage {
+		i.targets[t.ID] = t
+		if t.Role == clusterfile.RoleStorage {
 			i.classifier.serverProcesses = append(i.classifier.serverProcesses, slices.Repeat([]string{t.ID}, len(t.ListServers()))...)
 		}
 		if t.Role == clusterfile.RoleStorage && t.adminAddress != "" {

@@ -58,7 +58,8 @@ func (r *race) countChange(change *history.Operation) {
 	case !change.Kind.IsConditional():
 		r.unconditionalCount++
 	default:
-		if r.rivalCount++; change.Outcome == history.OK || change.Outcome.IsRefusal() {
+		r.rivalCount++
+		if change.Outcome == history.OK || change.Outcome.IsRefusal() {
 			r.successorCount++
 		}
 	}

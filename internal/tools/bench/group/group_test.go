@@ -26,7 +26,8 @@ func TestConsecutiveRunsStaySeparateWhileTheLeaderChecks(t *testing.T) {
 		} else if plan.LastWriteID != runIndex {
 			return fmt.Errorf("run %d joined run %d of the leader", runIndex, plan.LastWriteID)
 		}
-		if _, err = member.Finish(Result{}); generatorIndex == 0 {
+		_, err = member.Finish(Result{})
+		if generatorIndex == 0 {
 			time.Sleep(2 * sampleInterval)
 		}
 		return err

@@ -135,7 +135,8 @@ func (l *Leader) waitAtBarrier(ctx context.Context, phase string) error {
 		l.barriers[phase] = &barrier{opened: make(chan struct{})}
 	}
 	b := l.barriers[phase]
-	if b.arrivalCount++; b.arrivalCount == l.count {
+	b.arrivalCount++
+	if b.arrivalCount == l.count {
 		close(b.opened)
 	}
 	l.mutex.Unlock()

@@ -65,7 +65,8 @@ func (c *keyChecker) mergeChain(version *write) chain {
 		if next.minEnd < merged.maxStart {
 			c.addViolation(RuleCondition, "a version was observed or written after a conditional change had replaced it", successor, next.firstEnded, merged.lastStarted)
 		}
-		if merged.merge(next); successor.Kind == DeleteIfMatch {
+		merged.merge(next)
+		if successor.Kind == DeleteIfMatch {
 			merged.isDeleted = true
 			break
 		}

@@ -121,7 +121,8 @@ func (s *conditionSweep) applyEvent(event sweepEvent) bool {
 	case overwrittenEnablerEnd:
 		// It can still satisfy the observers that have started.
 		if _, unused := s.enablers.Delete(event); unused {
-			if s.overwrittenCount--; !s.holds {
+			s.overwrittenCount--
+			if !s.holds {
 				s.lastDisabled = event.time
 			}
 		}

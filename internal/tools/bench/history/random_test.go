@@ -89,7 +89,8 @@ func generateHistory(random *rand.Rand, kinds []Kind, length, spread, refusalPer
 				continue
 			}
 		}
-		if _, state = state.applyOperation(operation); state.dataID == writeID {
+		_, state = state.applyOperation(operation)
+		if state.dataID == writeID {
 			versionIDs = append(versionIDs, writeID)
 		}
 	}

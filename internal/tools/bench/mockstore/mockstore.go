@@ -82,7 +82,8 @@ func (s *Store) handleRequest(request *fasthttp.RequestCtx) {
 	s.mutex.Lock()
 	stored := s.objects[string(request.Path())]
 	var defect Defect
-	if s.requestCount++; s.requestCount%defectPeriod == 0 {
+	s.requestCount++
+	if s.requestCount%defectPeriod == 0 {
 		defect = s.defect
 	}
 	if request.IsGet() || request.IsHead() {
