@@ -94,7 +94,7 @@ func (s *Server) updateMarkedBucket(requested *catalog.Bucket, update func(*cata
 
 // checkFence fails if a deletion has begun that bucket does not show. Concurrent calls share their reads.
 func (s *Server) checkFence(bucket *catalog.Bucket) error {
-	if isFenced, err := mirror.IsFenced(s.config.Store, bucket); err != nil {
+	if isFenced, err := mirror.HasPendingDeletion(s.config.Store, bucket); err != nil {
 		// SlowDown would tell the client that nothing was done, but the write may be committed.
 		return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("cannot read the deletion fence of bucket %q; retry with backoff", bucket.Name), err)
 	} else if !isFenced {

@@ -20,8 +20,8 @@ func StoreFences(store object.Store, bucket *catalog.Bucket) error {
 	return nil
 }
 
-// IsFenced reports whether a deletion has begun that bucket does not count.
-func IsFenced(store object.Store, bucket *catalog.Bucket) (bool, error) {
+// HasPendingDeletion reports whether a deletion has begun that bucket does not count.
+func HasPendingDeletion(store object.Store, bucket *catalog.Bucket) (bool, error) {
 	_, exists, err := readRecord(store, object.FormatFenceKey(bucket.Name, bucket.Created, bucket.DeletionCount+1))
 	return exists, err
 }

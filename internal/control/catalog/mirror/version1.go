@@ -36,7 +36,7 @@ func (l *Log) ApplyVersion1Records(contents *catalog.Contents) (fencedBuckets []
 			return err
 		})
 		reads.Go(func() (err error) {
-			isFenced[index], err = IsFenced(l.store, bucket)
+			isFenced[index], err = HasPendingDeletion(l.store, bucket)
 			return err
 		})
 	}
