@@ -10,7 +10,7 @@
 
 **Cost.** A member that has missed a real restore runs until it reaches a server of the later generation. One gRPC header, and one more read per probe after a forced resume.
 
-**Tests.** `TestProxyOfARehearsalStopsNoMember`, `TestCatalogOfARehearsalIsNotConfirmedAtVersion3`.
+**Tests.** `TestDirectoryOfAVersion3RehearsalIsDiscarded`, `TestCatalogOfARehearsalIsNotConfirmedAtVersion3`.
 
 ## During a real restore
 
