@@ -71,14 +71,14 @@ type verifyingStore struct {
 // VerifyRefusal implements control.RefusalVerifier.
 func (s verifyingStore) VerifyRefusal(key string) bool {
 	var run coordinator.Run
-	var read verifyingRead
-	read.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
-		protocol.ReadOptions{Sink: &read, Conditional: true})
-	read.stream, run.Attacher = protocol.StreamID(rand.Uint64()), &read
-	err := run.Execute(&read)
+	var operation verifyingRead
+	operation.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
+		protocol.ReadOptions{Sink: &operation, Conditional: true})
+	operation.stream, run.Attacher = protocol.StreamID(rand.Uint64()), &operation
+	err := run.Execute(&operation)
 	streams := transfer.Streams{Nodes: run.Nodes, ControlLane: rpc.LaneInteractive}
-	streams.CloseStream(read.stream, run.GetContacted())
-	return read.confirmsRefusal(err)
+	streams.CloseStream(operation.stream, run.GetContacted())
+	return operation.confirmsRefusal(err)
 }
 
 // verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, opens the

@@ -43,13 +43,13 @@ func (s *recordingSender) Send(slot protocol.Slot, tag protocol.Tag, _ *protocol
 func TestOverloadedServerConfirmsNoRefusal(t *testing.T) {
 	for firstStatus, expected := range map[protocol.Status]bool{protocol.StatusFailed: true, protocol.StatusOverloaded: false} {
 		var sender recordingSender
-		var read verifyingRead
-		read.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &read, Conditional: true})
-		read.Start()
-		for index, status := 0, firstStatus; !read.IsFinished(); index, status = index+1, protocol.StatusFailed {
-			read.HandleReply(sender.slots[index], sender.tags[index], &protocol.Reply{Status: status})
+		var operation verifyingRead
+		operation.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &operation, Conditional: true})
+		operation.Start()
+		for index, status := 0, firstStatus; !operation.IsFinished(); index, status = index+1, protocol.StatusFailed {
+			operation.HandleReply(sender.slots[index], sender.tags[index], &protocol.Reply{Status: status})
 		}
-		require.Equal(t, expected, read.confirmsRefusal(read.Err()), "first_status=%s", firstStatus)
+		require.Equal(t, expected, operation.confirmsRefusal(operation.Err()), "first_status=%s", firstStatus)
 	}
 }
 
@@ -59,17 +59,17 @@ func TestIntactLargeObjectConfirmsNoRefusal(t *testing.T) {
 	state := protocol.State{ID: id, Marker: &protocol.Marker{Size: 1 << 30}}
 	for fragmentCount, expected := range map[protocol.Slot]bool{protocol.DataFragmentCount: false, protocol.DataFragmentCount - 1: true} {
 		var sender recordingSender
-		var read verifyingRead
-		read.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &read, Conditional: true})
-		read.Start()
-		for index := 0; !read.IsFinished(); index++ {
+		var operation verifyingRead
+		operation.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &operation, Conditional: true})
+		operation.Start()
+		for index := 0; !operation.IsFinished(); index++ {
 			slot, reply := sender.slots[index], protocol.Reply{State: state, Confirmed: id, FragmentVersion: id.Version.ID}
 			if slot < fragmentCount {
 				reply.Held, reply.Fragments = 1<<slot, []protocol.FragmentData{{Index: slot}}
 			}
-			read.HandleReply(slot, sender.tags[index], &reply)
+			operation.HandleReply(slot, sender.tags[index], &reply)
 		}
-		require.Equal(t, expected, read.confirmsRefusal(read.Err()), "fragment_count=%d", fragmentCount)
+		require.Equal(t, expected, operation.confirmsRefusal(operation.Err()), "fragment_count=%d", fragmentCount)
 	}
 }
 

@@ -38,6 +38,9 @@ func (p *Proposal) isResolvedBy(id *StateID) bool {
 	return id.Version.Compare(p.Base.Version) > 0 && !p.passes(id.Version) || id.Covers(&p.State.ID)
 }
 
+// MaxDecisionsLength bounds Consensus.Decisions, which a server stores without decoding it.
+const MaxDecisionsLength = 31145
+
 // Consensus is what a server stores for the conditional changes of one key. It is immutable, and nil for a
 // key that has had none and has no reservation.
 type Consensus struct {

@@ -28,7 +28,7 @@ type claimTarget struct {
 }
 
 func (t *claimTarget) getVersion() Version {
-	return Version{Timestamp: DataTimestamp{t.Timestamp}, ID: t.Version}
+	return Version{Timestamp: NewDataTimestamp(t.Timestamp), ID: t.Version}
 }
 
 // uploadClaim reserves an upload for one publication, for as long as an attempt has made that or still may.
@@ -82,7 +82,7 @@ func decodeClaim(outcome string) *uploadClaim {
 func FindClaimedTimestamp(record *State) DataTimestamp {
 	outcome, _ := SplitOutcome(record.Values[RegisterTags])
 	if claim := decodeClaim(outcome); claim != nil && !claim.isPublished {
-		return DataTimestamp{max(claim.Timestamp, claim.Base.Nanos)} // One of them is zero.
+		return NewDataTimestamp(max(claim.Timestamp, claim.Base.Nanos)) // One of them is zero.
 	}
 	return DataTimestamp{}
 }

@@ -75,7 +75,7 @@ func NewConditionalChange(route Route, options WriteOptions) *ConditionalChange 
 	c.write.Init(route, options)
 	c.write.defersCommit, c.onFailure = true, c.finishFailure
 	if claimed := c.check.claimed; claimed != nil {
-		c.highest.dataNanos = claimed.Nanos
+		c.highest = NewDataTimestamp(claimed.Nanos)
 	}
 	return c
 }
@@ -137,7 +137,7 @@ func (c *ConditionalChange) readBase(next func()) {
 			c.write.end(err)
 			return
 		}
-		c.base, c.baseReclaimed = read.result, read.GetAbsentReclaimed()
+		c.base, c.baseReclaimed = *read.Result(), read.GetAbsentReclaimed()
 		c.highest = c.highest.Max(read.highest).Max(c.base.ID.GetLatestTime())
 		c.settlement.recordRead(read)
 		if c.base.ID.hasLineage() && !mutation.IsDisabled("a base of format 4 shows the cluster version") {
@@ -221,7 +221,7 @@ func (c *ConditionalChange) findOwnOutcome() (isChosen, isKnown bool) {
 	if version := c.own.State.ID.Version; c.decisions.hasVersion(version.ID) {
 		return true, c.base.ID.Version.Compare(version) > 0
 	}
-	return false, c.decisions.coversRoundsAfter(c.ownRound.dataNanos - 1)
+	return false, c.decisions.coversRoundsAfter(c.ownRound.Nanos() - 1)
 }
 
 // needsDecisions reports, after checkBase, whether only a chosen list can show the outcome of the own proposal.
@@ -514,7 +514,7 @@ func (c *ConditionalChange) buildProposal() *Proposal {
 	// The data timestamp is that of the base, so the headers carry the time of the change.
 	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
 	proposal.State = State{ID: c.buildSuccessorID(), Marker: &marker, Values: w.options.Values}
-	proposal.State.ID.Metadata[RegisterHeaders].metadataNanos = latest.Max(c.ballot.Round).Max(c.getMinWriteTime()).dataNanos
+	proposal.State.ID.Metadata[RegisterHeaders].SetNanos(latest.Max(c.ballot.Round).Max(c.getMinWriteTime()).Nanos())
 	if headers := &proposal.State.Values[RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(proposal.State.ID.Version, latest))
 	}

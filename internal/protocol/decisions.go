@@ -16,13 +16,16 @@ const (
 	minDecisionCount, maxDecisionCount = 8, 1024
 	// maxCompletionCount bounds the entries with decisionCompletion.
 	maxCompletionCount = 16
-	// MaxDecisionsLength bounds Consensus.Decisions.
-	MaxDecisionsLength = decisionsHeaderLength + (maxDecisionCount+maxCompletionCount)*(decisionLength+2) + maxCompletionCount*255
+	// maxEncodedListLength is the length of the longest encoded list.
+	maxEncodedListLength = decisionsHeaderLength + (maxDecisionCount+maxCompletionCount)*(decisionLength+2) + maxCompletionCount*255
 
 	// decisionsPrefix starts an encoded list. Without it, the list has only omittedRound, and its entries have no kind.
 	decisionsPrefix                       = 0xff
 	decisionsHeaderLength, decisionLength = 25, 24
 )
+
+// This constant overflows if an encoded list can exceed MaxDecisionsLength.
+const _ = uint(MaxDecisionsLength - maxEncodedListLength)
 
 // decisionKind determines when an entry may leave its list.
 type decisionKind uint8
@@ -63,7 +66,7 @@ func decodeDecisions(c *Consensus) *decisionList {
 	list := new(decisionList)
 	if !list.decode([]byte(c.Decisions)) {
 		*list = decisionList{}
-		list.omitRounds(c.Accepted.Round.dataNanos)
+		list.omitRounds(c.Accepted.Round.Nanos())
 	}
 	return list
 }
@@ -203,7 +206,7 @@ func (c *ConditionalChange) buildDecisions(proposal *Proposal) *decisionList {
 	}
 	list := decodeDecisions(highest)
 	// Later lists may have been reclaimed with their records.
-	list.omitRounds(c.promises.reclaimed.dataNanos)
+	list.omitRounds(c.promises.reclaimed.Nanos())
 	list.releaseCompletions(c.check.recordedCompletions)
 	list.removeCommitted(c.base.ID.Version.ID)
 	if proposal != nil && proposal != c.own {
@@ -220,7 +223,7 @@ func (c *ConditionalChange) buildDecisions(proposal *Proposal) *decisionList {
 }
 
 func (c *ConditionalChange) buildDecision(proposal *Proposal) decision {
-	entry := decision{Round: c.ballot.Round.dataNanos, ID: proposal.State.ID.Version.ID}
+	entry := decision{Round: c.ballot.Round.Nanos(), ID: proposal.State.ID.Version.ID}
 	switch {
 	case proposal != c.own, mutation.IsDisabled("the decisions keep a completion until its record shows it"):
 	case c.check.claimed != nil:

@@ -27,14 +27,14 @@ type fence struct {
 
 // getWriteTime returns the header timestamp with which a conditional version was written, unless a repeated completion has raised it.
 func (id *StateID) getWriteTime() DataTimestamp {
-	return cmp.Or(DataTimestamp{id.Metadata[RegisterDate].writer}, id.GetLatestTime())
+	return cmp.Or(NewDataTimestamp(id.Metadata[RegisterDate].writer), id.GetLatestTime())
 }
 
 // saveWriteTime precedes an update of the headers. It keeps getWriteTime in the writer of the date's timestamp, which breaks no ties.
 // Unlike a conditional write, an update commits no unfinished version first, so it must not fence one.
 func (id *StateID) saveWriteTime() {
 	if id.Version.Rank != 0 && id.isFence() && !mutation.IsDisabled("a header update moves no fence") {
-		id.Metadata[RegisterDate].writer = id.getWriteTime().dataNanos
+		id.Metadata[RegisterDate].writer = id.getWriteTime().Nanos()
 	}
 }
 
@@ -64,8 +64,8 @@ func (id *StateID) getFence() fence {
 	if !id.isFence() {
 		return fence{}
 	}
-	nanos := id.getWriteTime().dataNanos
-	return fence{id.Version, DataTimestamp{nanos - min(nanos, uint64(fenceMargin))}}
+	nanos := id.getWriteTime().Nanos()
+	return fence{id.Version, NewDataTimestamp(nanos - min(nanos, uint64(fenceMargin)))}
 }
 
 func (f fence) refusesVersion(id *StateID) bool {
@@ -76,7 +76,7 @@ func (f fence) refusesVersion(id *StateID) bool {
 // header timestamp, such as that of a retried completion. A tombstone has only inherited its header timestamp.
 func (f fence) refusesState(state *State) bool {
 	id := &state.ID
-	return f.refusesVersion(id) && id.Metadata[RegisterTags].metadataNanos == 0 && !id.hasChecksumRegister() && (!id.hasDate() || id.hasRetryDate()) &&
+	return f.refusesVersion(id) && id.Metadata[RegisterTags].Nanos() == 0 && !id.hasChecksumRegister() && (!id.hasDate() || id.hasRetryDate()) &&
 		(!state.IsLive() || id.GetLatestTime().Compare(f.cutoff) < 0)
 }
 
@@ -175,7 +175,7 @@ func (r *Read) mayLackFence(index int) bool {
 	}
 	for i := index + 1; i < len(r.candidates); i++ {
 		id := &r.candidates[i].described.ID
-		isLater := version.Timestamp.dataNanos+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).dataNanos
+		isLater := version.Timestamp.Nanos()+uint64(fenceMargin) < id.GetLatestTime().Max(id.getRenewalTime()).Nanos()
 		if isLater && r.candidates[i].describers != 0 && r.isCommitted(&StateID{Version: id.Version}) {
 			isTimedOut := r.sources.timeoutCount > 1 && !mutation.IsDisabled("a read skips no version after its second reply timeout")
 			return !version.IsZero() && r.mayBeFenced(version) && !(isTimedOut && r.lacksBytes(&r.candidates[i], &r.candidates[i].described))

@@ -18,7 +18,7 @@ func (id *StateID) invalidates(version Version) bool {
 		return false
 	}
 	if id.hasLineage() {
-		return id.GetLatestTime().dataNanos > version.Timestamp.dataNanos+uint64(DefaultTiming.Deadline) &&
+		return id.GetLatestTime().Nanos() > version.Timestamp.Nanos()+uint64(DefaultTiming.Deadline) &&
 			!mutation.IsDisabled("a version of format 4 invalidates an unreserved one")
 	}
 	return id.isFence() && id.getWriteTime().Compare(version.Timestamp) >= 0

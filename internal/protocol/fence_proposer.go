@@ -29,7 +29,7 @@ func (c *ConditionalChange) getFenceTime() DataTimestamp {
 	if !c.needsFence() || mutation.IsDisabled("a conditional version fences the reserved ones") {
 		return DataTimestamp{}
 	}
-	return DataTimestamp{c.settlement.reserved.GetLatestTime().dataNanos + uint64(fenceMargin) + 1}
+	return NewDataTimestamp(c.settlement.reserved.GetLatestTime().Nanos() + uint64(fenceMargin) + 1)
 }
 
 // getMinWriteTime returns the least header timestamp with which a successor fences the reserved versions and all that its base does.
@@ -55,7 +55,7 @@ func (c *ConditionalChange) mustCountFences() bool {
 func (c *ConditionalChange) awaitFenceMargin() (isWaiting bool) {
 	w := &c.fenceWait
 	if w.endNanos == 0 {
-		w.endNanos = min(c.settlement.reserved.GetLatestTime().dataNanos, c.wallNanos) + uint64(fenceMargin)
+		w.endNanos = min(c.settlement.reserved.GetLatestTime().Nanos(), c.wallNanos) + uint64(fenceMargin)
 	}
 	if !c.followsFailedChanges() || !c.needsFence() || w.hasElapsed || mutation.IsDisabled("a conditional change waits for a reserved version") {
 		return false
@@ -91,7 +91,7 @@ func (c *ConditionalChange) prefersFence() bool {
 // commitFence commits the base with a write time that fences the reserved versions.
 func (c *ConditionalChange) commitFence() {
 	state := c.base
-	state.ID.raiseWriteTime(c.getFenceTime().dataNanos)
+	state.ID.raiseWriteTime(c.getFenceTime().Nanos())
 	c.write.needsFence = true
 	c.write.startCommit(state)
 }

@@ -21,8 +21,8 @@ type renewal struct {
 // getRenewalTime returns zero for a version that was not renewed. The time is the writer of a tag timestamp without
 // nanoseconds, which sorts below every tag update.
 func (id *StateID) getRenewalTime() DataTimestamp {
-	if tags := id.Metadata[RegisterTags]; tags.metadataNanos == 0 {
-		return DataTimestamp{tags.writer}
+	if tags := id.Metadata[RegisterTags]; tags.Nanos() == 0 {
+		return NewDataTimestamp(tags.writer)
 	}
 	return DataTimestamp{}
 }
@@ -36,12 +36,12 @@ func (c *committer) needsRenewal() bool {
 // renewVersion repeats the reservation, the check of the client and the commit. The reservation lets a conditional change
 // that follows a failure fence the renewed version too.
 func (c *committer) renewVersion() {
-	nanos := c.renewal.fenceTime.dataNanos
+	nanos := c.renewal.fenceTime.Nanos()
 	c.renewal.count, c.renewal.fenceTime = c.renewal.count+1, DataTimestamp{}
-	c.state.ID.Metadata[RegisterTags] = MetadataTimestamp{writer: nanos}
+	c.state.ID.Metadata[RegisterTags] = NewMetadataTimestamp(0, nanos)
 	c.reservation = &Consensus{Reserved: Reservation{Write: StateID{Version: c.state.ID.Version}}}
 	if !mutation.IsDisabled("a renewal is reserved") {
-		c.reservation.Reserved.Write.Metadata[RegisterHeaders].metadataNanos = nanos
+		c.reservation.Reserved.Write.Metadata[RegisterHeaders].SetNanos(nanos)
 	}
 	c.startRound()
 }

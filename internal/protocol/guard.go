@@ -64,7 +64,7 @@ func (c *ConditionalChange) checkReservedUpdate() error {
 	var isUnchecked, isRecent bool
 	for register, timestamp := range reserved.Metadata {
 		if timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
-			isUnchecked, isRecent = true, isRecent || time.Duration(c.wallNanos-timestamp.metadataNanos).Abs() < reservedUpdateWindow
+			isUnchecked, isRecent = true, isRecent || time.Duration(c.wallNanos-timestamp.Nanos()).Abs() < reservedUpdateWindow
 		}
 	}
 	switch ended, observed := c.check.EndedUpdates, c.promises.reservedUpdates; {

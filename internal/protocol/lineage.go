@@ -16,7 +16,7 @@ func (id *StateID) hasLineage() bool { return id.Metadata[RegisterDate].writer&l
 func (id *StateID) getUnmovedVersion() Version {
 	version := id.Version
 	if id.hasLineage() {
-		version.Timestamp = DataTimestamp{id.Metadata[RegisterDate].writer &^ lineageFlag}
+		version.Timestamp = NewDataTimestamp(id.Metadata[RegisterDate].writer &^ lineageFlag)
 	}
 	return version
 }
@@ -33,7 +33,7 @@ func (c *ConditionalChange) buildSuccessorID() StateID {
 	ownID := c.write.options.Version
 	version, unmoved := c.base.ID.Version.buildSuccessor(ownID), c.base.ID.getUnmovedVersion().buildSuccessor(ownID)
 	if watermark := c.promises.createWatermark; !c.base.IsLive() && version.Timestamp.Compare(watermark) <= 0 {
-		version.Timestamp, version.Rank = DataTimestamp{watermark.dataNanos + 1}, 1
+		version.Timestamp, version.Rank = NewDataTimestamp(watermark.Nanos()+1), 1
 		unmoved = version
 	}
 	if mutation.IsDisabled("a successor sorts directly after its base") {
@@ -47,7 +47,7 @@ func (c *ConditionalChange) buildSuccessorID() StateID {
 	}
 	id := StateID{Version: version}
 	if c.write.origin.UsesFormat4 {
-		id.Metadata[RegisterDate].writer = lineageFlag | unmoved.Timestamp.dataNanos
+		id.Metadata[RegisterDate].SetWriter(lineageFlag | unmoved.Timestamp.Nanos())
 	}
 	return id
 }

@@ -12,8 +12,8 @@ type listedRecord struct {
 	timestamp                uint64
 	isDeleted, isUnconfirmed bool
 	abstention               ReplicaState
-	// metadataNanos is by register. The size of the object is the sum of these and timestamp.
-	metadataNanos [TimestampCount]uint64
+	// registerNanos is by register. The size of the object is the sum of these and timestamp.
+	registerNanos [TimestampCount]uint64
 }
 
 // listedGroup is count servers, in consecutive slots, that send the same reply.
@@ -32,9 +32,9 @@ func (g *listedGroup) buildReply() ListReply {
 			state.State.ID.Version.Timestamp = NewDataTimestamp(record.timestamp)
 			state.State.Marker = &Marker{Deleted: record.isDeleted, Size: int64(record.timestamp)}
 		}
-		for register, nanos := range record.metadataNanos {
+		for register, nanos := range record.registerNanos {
 			if nanos != 0 {
-				state.State.ID.Metadata[register].metadataNanos = nanos
+				state.State.ID.Metadata[register].SetNanos(nanos)
 				state.State.Marker.Size += int64(nanos)
 			}
 		}
@@ -67,11 +67,11 @@ func TestListRoundMerge(t *testing.T) {
 			groups: []listedGroup{{count: 4, records: older}, {count: 1, records: newer}}, expected: map[string]int64{"k": 2},
 		},
 		"lagging voters do not hide a date": {
-			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, registerNanos: [TimestampCount]uint64{RegisterDate: 10}}}}, {count: 2, records: older}},
 			expected: map[string]int64{"k": 11},
 		},
 		"lagging voters do not hide a checksum register": {
-			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, metadataNanos: [TimestampCount]uint64{RegisterChecksum: 10}}}}, {count: 2, records: older}},
+			groups:   []listedGroup{{count: 2, records: older}, {count: 1, records: []listedRecord{{key: "k", timestamp: 1, registerNanos: [TimestampCount]uint64{RegisterChecksum: 10}}}}, {count: 2, records: older}},
 			expected: map[string]int64{"k": 11},
 		},
 		"a confirmed tombstone outvotes lagging voters": {

@@ -90,7 +90,7 @@ func (v *votes) recordHeaderTime(reply *Reply) {
 // GetLatestTime returns the latest time that clients may have been told for the key. Unlike the data timestamp,
 // it is not earlier than the write of a conditional version.
 func (id *StateID) GetLatestTime() DataTimestamp {
-	return id.Version.Timestamp.Max(DataTimestamp{max(id.Metadata[RegisterHeaders].metadataNanos, id.getStoredNanos())})
+	return id.Version.Timestamp.Max(NewDataTimestamp(max(id.Metadata[RegisterHeaders].Nanos(), id.getStoredNanos())))
 }
 
 // inheritHeaderTime makes a tombstone keep a later time of the state that it has replaced. A delete lands
@@ -102,7 +102,7 @@ func (s *State) inheritHeaderTime(replaced *StateID) {
 	}
 	latest := s.ID.GetLatestTime()
 	for _, register := range [...]Register{RegisterHeaders, RegisterStoredTime} {
-		if replaced.Metadata[register].metadataNanos > latest.dataNanos {
+		if replaced.Metadata[register].Nanos() > latest.Nanos() {
 			s.ID.Metadata[register] = replaced.Metadata[register]
 		}
 	}
@@ -138,7 +138,7 @@ func (w *Write) isOverlapped() bool {
 // getModification also returns a number below minAmendmentStep that tells the results for one position apart.
 func (w *Write) getModification(position VersionPosition) (_ Modification, rank uint64) {
 	const second = uint64(time.Second)
-	timestamp, highest := position.Timestamp.dataNanos, w.highest.dataNanos
+	timestamp, highest := position.Timestamp.Nanos(), w.highest.Nanos()
 	// The timestamp is later than the time if the key was once changed under a clock that was ahead.
 	date := min(timestamp, position.WallNanos)
 	// A version above a position that was chosen before the landing has not seen that landing.
@@ -176,7 +176,7 @@ func buildModification(date, timestamp, highest uint64) Modification {
 func (c *ConditionalChange) getModification(version Version, latest DataTimestamp) Modification {
 	const second = uint64(time.Second)
 	// A read after the promises has advanced wallNanos beyond the ballot.
-	ballotTime := min(c.wallNanos, c.ballot.Round.dataNanos)
+	ballotTime := min(c.wallNanos, c.ballot.Round.Nanos())
 	date := ballotTime
 	// A server of format 2 also reports the age of expired fragments.
 	if age := uint64(min(c.promises.unfinishedAge, DefaultTiming.GetDeadlineWait())); age != 0 {
@@ -187,14 +187,14 @@ func (c *ConditionalChange) getModification(version Version, latest DataTimestam
 	}
 	for _, other := range &c.promises.versions {
 		if other.Compare(version) > 0 {
-			date = min(date, other.Timestamp.dataNanos-min(other.Timestamp.dataNanos, second))
+			date = min(date, other.Timestamp.Nanos()-min(other.Timestamp.Nanos(), second))
 		}
 	}
 	// A write that sorts after version also sorts after the base, and so is not validated by the date of that.
 	if getDate := c.check.GetDate; getDate != nil && c.base.IsLive() && !mutation.IsDisabled("a successor is not dated before its base") {
 		date = max(date, min(convertDate(getDate(&c.base)), ballotTime))
 	}
-	return buildModification(date, ballotTime, latest.dataNanos)
+	return buildModification(date, ballotTime, latest.Nanos())
 }
 
 // hasMissedHeaderUpdate reports whether a reply to a land shows a header update of the base that the promises do not. That update
@@ -230,5 +230,5 @@ func (u *Update) observeCommitReply(slot Slot, tag Tag, reply *Reply) {
 // has seen the update, which is so when 10 servers stored it before any fragment of that write.
 func (u *Update) GetReportableTime() (_ time.Time, isReportable bool) {
 	// Later writes exceed the times in the state. An amendment has the time of the update only as its stored time.
-	return time.Unix(0, int64(u.getTime())), !u.isOverlapped && u.state.ID.GetLatestTime().dataNanos >= u.getTime()
+	return time.Unix(0, int64(u.getTime())), !u.isOverlapped && u.state.ID.GetLatestTime().Nanos() >= u.getTime()
 }

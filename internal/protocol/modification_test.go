@@ -169,11 +169,11 @@ func TestWriteFollowsTheTimeOfAHeaderUpdateThatADeleteOvertook(t *testing.T) {
 
 // The base is read again after the promises, which gives a later time. A later write only knows the ballot.
 func TestConditionalDateDoesNotExceedItsBallot(t *testing.T) {
-	round := DataTimestamp{uint64(52*time.Second - time.Millisecond)}
+	round := NewDataTimestamp(uint64(52*time.Second - time.Millisecond))
 	change := ConditionalChange{wallNanos: uint64(52 * time.Second), ballot: Ballot{Round: round}, promises: new(ballotRound)}
 	conditional := change.getModification(Version{}, DataTimestamp{})
 	const laterTime = uint64(52*time.Second + 300*time.Millisecond)
-	require.True(t, buildModification(laterTime, laterTime, round.dataNanos).MayBeModifiedSince(conditional.Time))
+	require.True(t, buildModification(laterTime, laterTime, round.Nanos()).MayBeModifiedSince(conditional.Time))
 }
 
 //mutation:requires an expired fragment dates no version
@@ -193,9 +193,9 @@ func TestConditionalDateBesideAnUnfinishedWrite(t *testing.T) {
 	const ballotSecond = 100
 	for baseSecond, expectedSecond := range map[int64]int64{10: 85, 98: 98, 200: ballotSecond} {
 		now := uint64(ballotSecond * time.Second)
-		change := ConditionalChange{wallNanos: now, ballot: Ballot{Round: DataTimestamp{now}}, promises: &ballotRound{unfinishedAge: time.Minute}}
+		change := ConditionalChange{wallNanos: now, ballot: Ballot{Round: NewDataTimestamp(now)}, promises: &ballotRound{unfinishedAge: time.Minute}}
 		change.base.Marker, change.check.GetDate = new(Marker), func(*State) time.Time { return time.Unix(baseSecond, 0) }
-		modification := change.getModification(Version{}, DataTimestamp{uint64(baseSecond) * uint64(time.Second)})
+		modification := change.getModification(Version{}, NewDataTimestamp(uint64(baseSecond)*uint64(time.Second)))
 		require.Equal(t, expectedSecond, modification.Time.Unix())
 		require.True(t, modification.MayBeModifiedSince(modification.Time))
 	}
@@ -206,7 +206,7 @@ func TestConditionalDateBesideAnUnfinishedWrite(t *testing.T) {
 func TestDateOfConditionalWriteValidatesNoCompletionThatHasLanded(t *testing.T) {
 	const claimNanos, landingAge = uint64(100*time.Second + 990*time.Millisecond), 30 * time.Millisecond
 	for _, landingDelay := range []time.Duration{20 * time.Millisecond, 8 * time.Second, 8*time.Second + 20*time.Millisecond, time.Minute} {
-		landingNanos, position := claimNanos+uint64(landingDelay), VersionPosition{DataTimestamp{claimNanos}, claimNanos}
+		landingNanos, position := claimNanos+uint64(landingDelay), VersionPosition{NewDataTimestamp(claimNanos), claimNanos}
 		var completion Write
 		completion.options.Position, completion.origin.WallNanos = &position, landingNanos
 		for slot := range AllSlots.All() {
@@ -215,7 +215,7 @@ func TestDateOfConditionalWriteValidatesNoCompletionThatHasLanded(t *testing.T) 
 		completed, _ := completion.getModification(position)
 
 		ballotNanos := landingNanos + uint64(landingAge)
-		replaced := ConditionalChange{wallNanos: ballotNanos, ballot: Ballot{Round: DataTimestamp{ballotNanos}}, promises: &ballotRound{unfinishedAge: landingAge}}
+		replaced := ConditionalChange{wallNanos: ballotNanos, ballot: Ballot{Round: NewDataTimestamp(ballotNanos)}, promises: &ballotRound{unfinishedAge: landingAge}}
 		require.True(t, completed.MayBeModifiedSince(replaced.getModification(Version{}, DataTimestamp{}).Time), "landingDelay=%v", landingDelay)
 		require.Equal(t, landingDelay > 8*time.Second, completed.MayBeModifiedSince(completed.Time), "landingDelay=%v", landingDelay)
 	}

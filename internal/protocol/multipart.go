@@ -218,7 +218,7 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	if err != nil {
 		return options, err
 	}
-	own := claimTarget{Version: options.Version, Timestamp: now.Timestamp.dataNanos, WallNanos: now.WallNanos}
+	own := claimTarget{Version: options.Version, Timestamp: now.Timestamp.Nanos(), WallNanos: now.WallNanos}
 	proposed := &own
 	if !mayCreate {
 		proposed = nil // The creator of the version discards its fragments once it has released the claim.
@@ -229,7 +229,7 @@ func (c *Completion) claimPosition(a *completionAttempt, options WriteOptions, m
 	} else if err != nil {
 		return options, err
 	}
-	options.attempt, options.Position = a, &VersionPosition{DataTimestamp{claim.Timestamp}, claim.WallNanos}
+	options.attempt, options.Position = a, &VersionPosition{NewDataTimestamp(claim.Timestamp), claim.WallNanos}
 	if claim.claimTarget == own {
 		return options, nil
 	}

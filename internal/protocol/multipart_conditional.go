@@ -27,7 +27,7 @@ var errReplaced = errors.New("the version was published and replaced")
 // matches reports whether base, which a read has returned with reclaimed, is the claimed one.
 func (b *claimedBase) matches(base *State, reclaimed DataTimestamp) bool {
 	if base.Marker == nil {
-		return !b.IsLive && reclaimed.dataNanos < b.Nanos
+		return !b.IsLive && reclaimed.Nanos() < b.Nanos
 	}
 	return base.ID.Version.ID == b.ID
 }
@@ -99,7 +99,7 @@ func (c *Completion) claimBase(a *completionAttempt) (*claimedBase, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposed := claimTarget{Version: c.Version, IsConditional: true, Base: claimedBase{current.ID.Version.ID, current.IsLive(), position.Timestamp.dataNanos}}
+	proposed := claimTarget{Version: c.Version, IsConditional: true, Base: claimedBase{current.ID.Version.ID, current.IsLive(), position.Timestamp.Nanos()}}
 	claim, err := c.joinClaim(a, &proposed, func(claim *uploadClaim) bool { return claim.IsConditional && claim.Version == c.Version })
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (c *Completion) claimBase(a *completionAttempt) (*claimedBase, error) {
 func (r *UploadRecord) resolveBase(claim *uploadClaim) error {
 	var resolution *ConditionalChange
 	err := r.Executor.Execute(r.Key, func(route Route) Operation {
-		options := ResolutionOptions{Origin: r.Executor.GetOrigin(), Nonce: r.Executor.GenerateNonce(), Promised: Ballot{Round: DataTimestamp{claim.Base.Nanos}}}
+		options := ResolutionOptions{Origin: r.Executor.GetOrigin(), Nonce: r.Executor.GenerateNonce(), Promised: Ballot{Round: NewDataTimestamp(claim.Base.Nanos)}}
 		resolution = NewResolution(route, options)
 		return resolution
 	})

@@ -198,7 +198,7 @@ func (c *uploadClaim) checkState(current *State, reclaimed DataTimestamp) error 
 		return errPublished
 	case c.IsConditional && c.Base.matches(current, reclaimed), c.isPassedBy(current):
 		return nil
-	case c.IsConditional, version.Compare(c.getVersion()) > 0, current.Marker == nil && reclaimed.dataNanos >= c.Timestamp:
+	case c.IsConditional, version.Compare(c.getVersion()) > 0, current.Marker == nil && reclaimed.Nanos() >= c.Timestamp:
 		return ErrSuperseded
 	}
 	return nil

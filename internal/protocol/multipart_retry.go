@@ -42,7 +42,7 @@ func (c *Completion) prepareRetry(a *completionAttempt, wallNanos uint64) error 
 // buildRetryState returns the state that a retry commits for version.
 func (w *Write) buildRetryState(version Version) State {
 	const second = uint64(time.Second)
-	attempt, timestamp := w.options.attempt, version.Timestamp.dataNanos
+	attempt, timestamp := w.options.attempt, version.Timestamp.Nanos()
 	claimedNanos := min(timestamp, w.options.Position.WallNanos)
 	// This is the date of a PUT that overlaps another write, so it is valid whatever has happened since the claim.
 	fixed := buildModification(claimedNanos-second, timestamp, timestamp)
@@ -59,7 +59,7 @@ func (w *Write) buildRetryState(version Version) State {
 		dateNanos = max(dateNanos, storedNanos)
 	}
 	if dateNanos >= claimedNanos {
-		state.ID.Metadata[RegisterDate].metadataNanos = dateNanos
+		state.ID.Metadata[RegisterDate].SetNanos(dateNanos)
 		values[RegisterDate] = formatDate(state.ID.Metadata[RegisterDate])
 	}
 	state.joinValues(&values)
@@ -67,11 +67,11 @@ func (w *Write) buildRetryState(version Version) State {
 	// No date before the second of the stored time validates the version, so that second must follow every date that an
 	// older version has reported since the claim.
 	if fixed.AmbiguousSeconds != alwaysAmbiguous && !mutation.IsDisabled("no date of an older version validates a retry") {
-		reportedNanos := max(w.highest.dataNanos, w.getConditionalDateBound())
+		reportedNanos := max(w.highest.Nanos(), w.getConditionalDateBound())
 		storedNanos = max(storedNanos, (reportedNanos/second+1)*second)
 	}
 	if !mutation.IsDisabled("a retry advances the stored time") {
-		state.ID.Metadata[RegisterStoredTime].metadataNanos = storedNanos
+		state.ID.Metadata[RegisterStoredTime].SetNanos(storedNanos)
 	}
 	return state
 }

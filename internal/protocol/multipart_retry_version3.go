@@ -10,7 +10,7 @@ import "ecstore/internal/base/mutation"
 func (c *Completion) prepareVersion3Retry(a *completionAttempt, wallNanos uint64) error {
 	c.dateVersion3Retry(a, wallNanos)
 	if !a.headerTime.IsZero() && !mutation.IsDisabled("a retry reserves its date before it reads the key") {
-		err := storeReservation(c.Executor, c.Key, buildWriteReservation(a.target.getVersion(), a.headerTime.dataNanos))
+		err := storeReservation(c.Executor, c.Key, buildWriteReservation(a.target.getVersion(), a.headerTime.Nanos()))
 		if err != nil {
 			return err
 		}
@@ -22,7 +22,7 @@ func (c *Completion) prepareVersion3Retry(a *completionAttempt, wallNanos uint64
 
 // dateVersion3Retry sets the times of a if it is over a deadline later than its claim, or follows another change of the key.
 func (c *Completion) dateVersion3Retry(a *completionAttempt, wallNanos uint64) {
-	claimedNanos, changedNanos := max(a.target.WallNanos, a.target.Timestamp), c.predecessor.ID.GetLatestTime().dataNanos
+	claimedNanos, changedNanos := max(a.target.WallNanos, a.target.Timestamp), c.predecessor.ID.GetLatestTime().Nanos()
 	// A conditional write or a header update sorts below the position, but has a later time.
 	followsChange := min(changedNanos, wallNanos) > claimedNanos && c.predecessor.ID.Version.Compare(a.target.getVersion()) < 0 &&
 		!mutation.IsDisabled("a retry is not dated before its predecessor")
@@ -32,7 +32,7 @@ func (c *Completion) dateVersion3Retry(a *completionAttempt, wallNanos uint64) {
 		date = wallNanos
 	}
 	if followsChange || date > claimedNanos+uint64(c.Executor.GetTiming().Deadline) {
-		a.headerTime = DataTimestamp{date}
+		a.headerTime = NewDataTimestamp(date)
 	}
 	if followsChange && c.GetDate != nil && c.predecessor.IsLive() {
 		a.minDateNanos = min(convertDate(c.GetDate(&c.predecessor)), date)
@@ -44,16 +44,17 @@ func (w *Write) buildVersion3RetryState(version Version) State {
 	headerTime := w.options.attempt.headerTime
 	// The date must undo no update of the headers. One that is acknowledged from now on has a later timestamp.
 	for slot := range w.findReporters(version).All() {
-		if state := &w.first[slot]; state.ID.Metadata[RegisterHeaders].metadataNanos != 0 && state.Marker != nil {
+		if state := &w.first[slot]; state.ID.Metadata[RegisterHeaders].Nanos() != 0 && state.Marker != nil {
 			return *state
 		}
 	}
 	// An overlapping write may sort above the position with an earlier date, so the reported date then only reaches minDateNanos.
-	dated := VersionPosition{headerTime, headerTime.dataNanos}
+	dated := VersionPosition{headerTime, headerTime.Nanos()}
 	if w.isOverlapped() || w.hasNewerVersion(version) {
 		dated = *w.options.Position
 	}
 	state := w.buildState(dated)
-	state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos = version, headerTime.dataNanos
+	state.ID.Version = version
+	state.ID.Metadata[RegisterHeaders].SetNanos(headerTime.Nanos())
 	return state
 }

@@ -85,12 +85,12 @@ func readState(executor Executor, key string) (*State, error) {
 }
 
 func readCurrent(executor Executor, key string) (*Read, error) {
-	read := new(Read)
+	operation := new(Read)
 	err := executor.Execute(key, func(route Route) Operation {
-		read.Init(route, ReadOptions{precedesChange: true})
-		return read
+		operation.Init(route, ReadOptions{precedesChange: true})
+		return operation
 	})
-	return read, err
+	return operation, err
 }
 
 func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {

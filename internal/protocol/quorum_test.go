@@ -35,10 +35,23 @@ func TestSurvivesLossesMatchesBruteForce(t *testing.T) {
 	})
 }
 
+// voteGenerator draws from so few versions and tag timestamps that ties are common. The newest version is a tombstone.
+var voteGenerator = rapid.Custom(func(t *rapid.T) State {
+	index := rapid.Uint64Range(0, 3).Draw(t, "version")
+	version := Version{Timestamp: NewDataTimestamp(1 + index/2), ID: VersionID{byte(1 + index)}}
+	state := State{ID: StateID{Version: version}, Marker: &Marker{Deleted: index == 3}}
+	if state.IsLive() {
+		for register := range TimestampCount {
+			state.ID.Metadata[register] = NewMetadataTimestamp(rapid.Uint64Range(0, 3).Draw(t, "nanos"), rapid.Uint64Range(0, 1).Draw(t, "writer"))
+		}
+	}
+	return state
+})
+
 func TestWatermarkIsOldestStateWithVotes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var v votes
-		states := rapid.SliceOfN(stateGenerator, SlotCount-5, SlotCount).Draw(t, "states")
+		states := rapid.SliceOfN(voteGenerator, SlotCount-5, SlotCount).Draw(t, "states")
 		replicaStates := make([]ReplicaState, len(states))
 		for slot, state := range states {
 			replicaStates[slot] = rapid.SampledFrom([]ReplicaState{ReplicaVoter, ReplicaStale, ReplicaStale, ReplicaVoter, ReplicaEmpty, ReplicaJoining}).Draw(t, "standing")

@@ -8,7 +8,7 @@ import (
 	"ecstore/internal/base/mutation"
 )
 
-// The tags of all Operations in this file and its neighbours. A land has tagLand plus its index.
+// The tags that Operations give their requests. A land has tagLand plus its index.
 const (
 	tagFirst Tag = iota
 	tagFollowUp

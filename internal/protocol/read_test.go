@@ -16,7 +16,7 @@ type healthyRead struct {
 }
 
 func newHealthyRead() *healthyRead {
-	id := StateID{Version: Version{Timestamp: DataTimestamp{1}, ID: VersionID{1}}}
+	id := StateID{Version: Version{Timestamp: NewDataTimestamp(1), ID: VersionID{1}}}
 	h := &healthyRead{reply: Reply{State: State{ID: id, Marker: &Marker{}}, Confirmed: id, FragmentVersion: id.Version.ID}}
 	h.reply.Fragments = h.fragments[:]
 	return h

@@ -102,7 +102,8 @@ func (c *changeClock) includeReservedDate(id *StateID, register Register) Metada
 }
 
 func buildWriteReservation(version Version, headerNanos uint64) (reserved Reservation) {
-	reserved.Write.Version, reserved.Write.Metadata[RegisterHeaders].metadataNanos = version, headerNanos
+	reserved.Write.Version = version
+	reserved.Write.Metadata[RegisterHeaders].SetNanos(headerNanos)
 	return reserved
 }
 
@@ -118,7 +119,7 @@ func storeReservation(executor Executor, key string, reserved Reservation) error
 // publishVersion reserves the version of state, and then commits state.
 func (c *committer) publishVersion(state State) {
 	c.renewal.isAllowed = c.origin.Client != nil
-	reserved := buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].metadataNanos)
+	reserved := buildWriteReservation(state.ID.Version, state.ID.Metadata[RegisterHeaders].Nanos())
 	// The fence of a proxy that has yet to learn of version 4 must exceed the time of a failed retry.
 	reserved.Write.Metadata[RegisterStoredTime] = state.ID.Metadata[RegisterStoredTime]
 	c.startReservation(state, reserved)

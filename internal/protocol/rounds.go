@@ -16,10 +16,10 @@ type clockedRead struct {
 }
 
 func newClockedRead(route Route, origin Origin, versionOnly bool) *clockedRead {
-	read := new(clockedRead)
-	read.clock.origin = origin
-	read.Init(route, ReadOptions{versionOnly: versionOnly, precedesChange: true, needsWallClock: true})
-	return read
+	clocked := new(clockedRead)
+	clocked.clock.origin = origin
+	clocked.Init(route, ReadOptions{versionOnly: versionOnly, precedesChange: true, needsWallClock: true})
+	return clocked
 }
 
 func (r *clockedRead) HandleReply(slot Slot, tag Tag, reply *Reply) {

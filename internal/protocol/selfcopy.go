@@ -52,7 +52,7 @@ func (c *SelfCopy) publishDate(executor Executor, committed *State, date time.Ti
 	if c.AdvanceDate(undated, date) == undated {
 		return committed
 	}
-	options := buildDateUpdate(committed.ID.Version, MetadataTimestamp{metadataNanos: uint64(date.UnixNano())})
+	options := buildDateUpdate(committed.ID.Version, NewMetadataTimestamp(uint64(date.UnixNano()), 0))
 	update, err := runUpdate(executor, c.Key, options)
 	if err != nil {
 		return committed
@@ -69,7 +69,7 @@ func buildDateUpdate(version Version, date MetadataTimestamp) UpdateOptions {
 				return "", ErrSuperseded
 			}
 			present := current.ID.Metadata[RegisterDate]
-			date = MetadataTimestamp{max(date.metadataNanos, present.metadataNanos), present.writer}
+			date = NewMetadataTimestamp(max(date.Nanos(), present.Nanos()), present.Writer())
 			return formatDate(date), nil
 		},
 		chooseTimestamp: func(MetadataTimestamp) (MetadataTimestamp, error) { return date, nil },

@@ -8,7 +8,9 @@ import (
 	"pgregory.net/rapid"
 )
 
-var testMarkers = [...]*Marker{{Size: 0}, {Size: 1}, {Size: 2}, tombstone}
+var testTombstone = &Marker{Deleted: true}
+
+var testMarkers = [...]*Marker{{Size: 0}, {Size: 1}, {Size: 2}, testTombstone}
 
 // stateGenerator draws from so few timestamps that ties are common. As in a real history, the
 // marker follows from the version, and each value from the version and its metadata timestamp.
@@ -87,7 +89,7 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 		for _, mutation := range append(lands, rapid.Permutation(append(commits, commits...)).Draw(t, "order")...) {
 			replaced := k.State
 			k.Apply(&mutation, nil)
-			if k.State.Marker == tombstone && replaced.IsLive() {
+			if k.State.Marker == testTombstone && replaced.IsLive() {
 				for _, register := range []Register{RegisterHeaders, RegisterStoredTime} {
 					if timestamp := replaced.ID.Metadata[register]; timestamp.metadataNanos > newest.ID.Version.Timestamp.dataNanos {
 						inherited[register] = timestamp

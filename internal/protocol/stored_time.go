@@ -16,7 +16,7 @@ import (
 // and the errors of right clocks stay far below it, so an ordinary write stores no further timestamp.
 const maxTimestampLead = time.Minute
 
-func (id *StateID) getStoredNanos() uint64 { return id.Metadata[RegisterStoredTime].metadataNanos }
+func (id *StateID) getStoredNanos() uint64 { return id.Metadata[RegisterStoredTime].Nanos() }
 
 // GetStoredTime returns the time in RegisterStoredTime, or the zero time if that is not set.
 func (id *StateID) GetStoredTime() time.Time {
@@ -28,14 +28,14 @@ func (id *StateID) GetStoredTime() time.Time {
 
 // GetAgeOrigin returns the time from which expiry counts the age of the object.
 func (id *StateID) GetAgeOrigin() time.Time {
-	return time.Unix(0, int64(cmp.Or(id.getStoredNanos(), id.GetLatestTime().dataNanos)))
+	return time.Unix(0, int64(cmp.Or(id.getStoredNanos(), id.GetLatestTime().Nanos())))
 }
 
 // recordStoredTime sets the stored time of s, a version that is written at wallNanos, if its timestamps are too far ahead to stand for it.
 func (s *State) recordStoredTime(origin *Origin, wallNanos uint64) {
-	isPostdated := s.ID.GetLatestTime().dataNanos > wallNanos+uint64(maxTimestampLead)
+	isPostdated := s.ID.GetLatestTime().Nanos() > wallNanos+uint64(maxTimestampLead)
 	if origin.UsesFormat4 && s.IsLive() && isPostdated && !mutation.IsDisabled("a postdated version stores its time") {
-		s.ID.Metadata[RegisterStoredTime].metadataNanos = wallNanos
+		s.ID.Metadata[RegisterStoredTime].SetNanos(wallNanos)
 	}
 }
 

@@ -54,6 +54,18 @@ func NewMetadataTimestamp(nanos, writer uint64) MetadataTimestamp {
 // Parts returns the encoding of the timestamp.
 func (t MetadataTimestamp) Parts() (nanos, writer uint64) { return t.metadataNanos, t.writer }
 
+// Nanos returns the time of the timestamp.
+func (t MetadataTimestamp) Nanos() uint64 { return t.metadataNanos }
+
+// Writer returns the part of the timestamp that breaks ties.
+func (t MetadataTimestamp) Writer() uint64 { return t.writer }
+
+// SetNanos replaces the time of t and keeps its writer.
+func (t *MetadataTimestamp) SetNanos(nanos uint64) { t.metadataNanos = nanos }
+
+// SetWriter replaces the writer of t and keeps its time.
+func (t *MetadataTimestamp) SetWriter(writer uint64) { t.writer = writer }
+
 // Compare returns -1, 0 or +1 as t is older than, equal to or newer than other.
 func (t MetadataTimestamp) Compare(other MetadataTimestamp) int {
 	if t.metadataNanos != other.metadataNanos {

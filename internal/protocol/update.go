@@ -155,9 +155,9 @@ func (u *Update) HandleTimer(timer Timer) {
 func (u *Update) advanceResolve() {
 	switch {
 	case !u.read.done:
-	case u.read.err != nil:
-		u.end(u.read.err)
-	case !u.read.result.IsLive():
+	case u.read.Err() != nil:
+		u.end(u.read.Err())
+	case !u.read.Result().IsLive():
 		u.end(ErrNotFound)
 	default:
 		u.Route, u.replaced, u.answered = u.read.Route, u.read.replaced, u.read.replied
@@ -190,7 +190,7 @@ func (u *Update) advanceQuery() {
 }
 
 func (u *Update) buildState() (state State, err error) {
-	state = u.read.result
+	state = *u.read.Result()
 	// Every acknowledged update of this version is among the votes, so the merge is above them all.
 	for slot := range u.read.findReporters(state.ID.Version).All() {
 		state.Merge(&u.read.first[slot])

@@ -462,7 +462,7 @@ func (w *Write) buildState(position VersionPosition) State {
 		state.Values[RegisterHeaders] = w.options.DateHeaders(state.Values[RegisterHeaders], modification)
 		if w.options.Position != nil {
 			// At cluster version 3, the Writes of one version can differ in their dates. The most ambiguous one prevails.
-			state.ID.Metadata[RegisterHeaders].writer = rank
+			state.ID.Metadata[RegisterHeaders].SetWriter(rank)
 		}
 	}
 	state.recordStoredTime(&w.origin, position.WallNanos)

@@ -56,7 +56,7 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 			}
 		}
 		require.NoError(t, write.Err(), "iteration=%d failing=%014b sent=%v", iteration, failing, write.sent)
-		require.True(t, iteration%20 != 0 || survivesByBruteForce(&write.landed, 4), "iteration=%d landed=%v", iteration, write.landed)
+		require.True(t, write.landed.SurvivesFourLosses(), "iteration=%d landed=%v", iteration, write.landed)
 	}
 }
 

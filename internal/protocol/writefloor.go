@@ -19,7 +19,7 @@ func getWriteWatermark(reserved Version) DataTimestamp {
 	if mutation.IsDisabled("a write watermark exceeds the settled timestamp") {
 		return reserved.Timestamp
 	}
-	return DataTimestamp{reserved.Timestamp.dataNanos + 1}
+	return NewDataTimestamp(reserved.Timestamp.Nanos() + 1)
 }
 
 func (v Version) isBelowWriteWatermark(watermark DataTimestamp) bool {
