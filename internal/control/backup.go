@@ -109,7 +109,7 @@ func (o *Operator) ResumeMembership(ctx context.Context, credentials *security.C
 			return nil, err
 		}
 		if !settings.MembershipPaused {
-			return o.readMap(ctx)
+			return o.ReadMap(ctx)
 		}
 		settings.MembershipPaused = false
 		return o.updateMap(ctx, resume, clientv3.OpPut(settingsKey, encodeJSON(settings)), clientv3.OpDelete(restoreKey))

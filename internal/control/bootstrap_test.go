@@ -35,7 +35,7 @@ func TestMemberWithOldDirectoryCannotJoinRestoredControlPlane(t *testing.T) {
 	outdated.options.Directory = t.TempDir()
 	outdated.start(t)
 	waitUntil(t, "the emptied member joins", func() bool { return outdated.server.GetStatus().HasQuorum })
-	keys, err := (&Operator{database: outdated.server.local}).ListAccessKeys(ctx)
+	keys, err := (&Operator{catalogDatabase: catalogDatabase{outdated.server.local}}).ListAccessKeys(ctx)
 	require.NoError(t, err)
 	require.Empty(t, keys)
 
@@ -100,7 +100,7 @@ func TestEmptiedMemberJoinsOnlyAfterItsReplacement(t *testing.T) {
 	_, err = c.AddMember(ctx, emptied.options.Name, emptied.options.PeerAddress)
 	require.NoError(t, err)
 	for _, member := range c.members[:2] {
-		waitUntil(t, "a linearizable read after the announcement", func() bool { _, err := member.server.local.readMap(ctx); return err == nil })
+		waitUntil(t, "a linearizable read after the announcement", func() bool { _, err := member.server.local.ReadMap(ctx); return err == nil })
 	}
 	emptied.options.Join = false
 	emptied.start(t)

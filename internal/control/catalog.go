@@ -147,7 +147,7 @@ func (c *Client) insertAfterDeletions(ctx context.Context, bucket catalog.Bucket
 }
 
 // countDeletions returns the number of deleted buckets that have had name, or 0 while it is in use.
-func (d database) countDeletions(ctx context.Context, name string) (int64, error) {
+func (d catalogDatabase) countDeletions(ctx context.Context, name string) (int64, error) {
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(bucketPrefix+name, 0)},
 		clientv3.OpGet(deletedBucketPrefix+name+"/", clientv3.WithCountOnly()),
 		clientv3.OpGet(deletedBucketPrefix+name+":", clientv3.WithPrefix(), clientv3.WithCountOnly()))
@@ -160,7 +160,7 @@ func (d database) countDeletions(ctx context.Context, name string) (int64, error
 // InsertBucket adds bucket to a new cluster whose storage servers have not started, or returns catalog.ErrBucketExists.
 // The first entry of the log then includes it.
 func (o *Operator) InsertBucket(ctx context.Context, bucket catalog.Bucket) error {
-	m, err := o.readMap(ctx)
+	m, err := o.ReadMap(ctx)
 	if err != nil {
 		return err
 	}
@@ -217,7 +217,7 @@ func (c *Client) DeleteBucket(ctx context.Context, marked *catalog.Bucket) error
 
 // IsPrefixDeleted implements catalog.Catalog. A restore discards the record in etcd, but not that on the storage servers.
 func (c *Client) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
-	if isDeleted, err := c.database.IsPrefixDeleted(ctx, keyPrefix); isDeleted || err != nil {
+	if isDeleted, err := c.catalogDatabase.IsPrefixDeleted(ctx, keyPrefix); isDeleted || err != nil {
 		return isDeleted, err
 	} else if isRecorded, err := c.log.HasDeletion(keyPrefix); !isRecorded {
 		return false, err
@@ -228,12 +228,12 @@ func (c *Client) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, e
 }
 
 // IsPrefixDeleted uses only the record in etcd.
-func (d database) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
+func (d catalogDatabase) IsPrefixDeleted(ctx context.Context, keyPrefix string) (bool, error) {
 	return d.isPrefixUnused(ctx, keyPrefix, hasKey(deletedBucketPrefix+keyPrefix))
 }
 
 // isPrefixUnused reports whether condition holds, and no bucket has keyPrefix.
-func (d database) isPrefixUnused(ctx context.Context, keyPrefix string, condition clientv3.Cmp) (bool, error) {
+func (d catalogDatabase) isPrefixUnused(ctx context.Context, keyPrefix string, condition clientv3.Cmp) (bool, error) {
 	name, _, _ := catalog.ParseKey(keyPrefix)
 	response, err := d.commit(ctx, []clientv3.Cmp{condition}, clientv3.OpGet(bucketPrefix+name))
 	if err != nil || !response.Succeeded {

@@ -16,16 +16,11 @@ import (
 )
 
 const (
-	logPollInterval = time.Second
-	// maxCatalogAge is how long a proxy without a lease relies on a check of the log.
-	maxCatalogAge = 2 * logPollInterval
 	// probeInterval leaves the rest of maxCatalogAge for the duration of a probe.
 	probeInterval = maxCatalogAge / 4
 	// pollingLeaseRemainder starts the polls before the lease ends, so that a proxy that is cut off has read
 	// a change by the time that WaitForReplicas gives it up.
 	pollingLeaseRemainder = 1500 * time.Millisecond
-	// logTimeout bounds a wait for the progress of another goroutine's use of the log, whose every call can last a deadline.
-	logTimeout = 10 * time.Second
 )
 
 // FollowCatalogLog must precede any change of a bucket. Until Close, the client then reads log once per
@@ -151,7 +146,7 @@ func (c *Client) pollLog() {
 	var err error
 	switch current := c.state.Load(); {
 	case current.isReplayPending:
-		err = c.replayCatalogLog(c.lifetime, c.log, current.catalog, putUnloggedRevocations(current)...)
+		err = c.replayWithReplica(c.lifetime, c.log, current.catalog, putUnloggedRevocations(current)...)
 	case current.isAhead:
 		err = c.reconcileCatalog(current.catalog.LogSequence)
 	default:

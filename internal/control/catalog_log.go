@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,16 +21,20 @@ import (
 // The outbox in etcd holds entries that have a number and are not in the log yet: checkpoints, and the changes that a cluster
 // had left there at version 2. Any process copies them to the log, in order. Every other change uses a reservation.
 const (
-	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
-	// the last change, so concurrent changes do not conflict on it.
-	logSequenceKey = catalogPrefix + "log-sequence"
-	// restoredSequenceKey holds the LogSequence of a restored backup, until the later changes are replayed.
-	restoredSequenceKey = catalogPrefix + "restored-sequence"
-	outboxPrefix        = "/v1/catalog-outbox/"
-
 	// catalogBatchSize bounds the buckets and access keys in one etcd request.
 	catalogBatchSize = 64
+
+	logPollInterval = time.Second
+	// maxCatalogAge is how long a proxy without a lease relies on a check of the log.
+	maxCatalogAge = 2 * logPollInterval
+	// logTimeout bounds a wait for the progress of another goroutine's use of the log, whose every call can last a deadline.
+	logTimeout = 10 * time.Second
 )
+
+// catalogDatabase holds the etcd operations on the catalog, which keep it consistent with its log on the storage servers.
+type catalogDatabase struct {
+	database
+}
 
 var errReplayPending = errors.New("the control plane is restored or outdated, and does not have the later changes of the catalog yet: the storage servers must be running")
 
@@ -79,7 +84,7 @@ func splitOperations(operations []clientv3.Op) (batches [][]clientv3.Op) {
 }
 
 // readState returns the part of the state that the read operations select, at one revision.
-func (d database) readState(ctx context.Context, reads ...clientv3.Op) (*state, error) {
+func (d catalogDatabase) readState(ctx context.Context, reads ...clientv3.Op) (*state, error) {
 	response, err := d.commit(ctx, nil, append(reads, clientv3.OpGet(catalogRevisionKey))...)
 	if err != nil {
 		return nil, err
@@ -98,12 +103,12 @@ func (d database) readState(ctx context.Context, reads ...clientv3.Op) (*state, 
 	return s, nil
 }
 
-func (d database) readCatalog(ctx context.Context) (*state, error) {
+func (d catalogDatabase) readCatalog(ctx context.Context) (*state, error) {
 	return d.readState(ctx, clientv3.OpGet(catalogPrefix, clientv3.WithPrefix()))
 }
 
 // readCurrentContents returns the catalog, or errReplayPending while it may lack changes that the log has.
-func (d database) readCurrentContents(ctx context.Context) (catalog.Contents, error) {
+func (d catalogDatabase) readCurrentContents(ctx context.Context) (catalog.Contents, error) {
 	current, err := d.readCatalog(ctx)
 	if err != nil {
 		return catalog.Contents{}, err
@@ -143,7 +148,7 @@ func incrementLogSequence() clientv3.Op {
 
 // changeCatalog is the only way to change an entry once the log has started, apart from commitRevocation. It returns a catalog
 // revision that has the change.
-func (d database) changeCatalog(ctx context.Context, log *mirror.Log, edit catalogEdit) (int64, error) {
+func (d catalogDatabase) changeCatalog(ctx context.Context, log *mirror.Log, edit catalogEdit) (int64, error) {
 	// Each repetition follows the progress of another change.
 	for {
 		if err := d.flushOutbox(ctx, log); err != nil {
@@ -214,7 +219,7 @@ func checkLogVersion(log *mirror.Log) error {
 }
 
 // flushOutbox returns once log has every earlier change. It starts the log if necessary.
-func (d database) flushOutbox(ctx context.Context, log *mirror.Log) error {
+func (d catalogDatabase) flushOutbox(ctx context.Context, log *mirror.Log) error {
 	if err := checkLogVersion(log); err != nil {
 		return err
 	}
@@ -256,14 +261,14 @@ func (d database) flushOutbox(ctx context.Context, log *mirror.Log) error {
 }
 
 // trimLog fails no change of the catalog: the next one repeats it.
-func (d database) trimLog(ctx context.Context, log *mirror.Log, lastSequence int64) {
+func (d catalogDatabase) trimLog(ctx context.Context, log *mirror.Log, lastSequence int64) {
 	err := log.Trim(ctx, lastSequence, func() (catalog.Contents, error) { return d.readCurrentContents(ctx) })
 	if err != nil {
 		slog.Warn("cannot trim the catalog's log", "last_sequence", lastSequence, "error", err)
 	}
 }
 
-func (d database) startLog(ctx context.Context) error {
+func (d catalogDatabase) startLog(ctx context.Context) error {
 	start := clientv3.OpTxn([]clientv3.Cmp{hasKey(logSequenceKey)}, nil,
 		[]clientv3.Op{createLogSequence(1), putOutboxEntry(catalog.Change{IsCheckpoint: true}), touchCatalog()})
 	response, err := d.commit(ctx, []clientv3.Cmp{hasKey(mapKey), hasRevision(restoredSequenceKey, 0)}, start)
@@ -273,7 +278,7 @@ func (d database) startLog(ctx context.Context) error {
 	return err
 }
 
-func (d database) flushEntry(ctx context.Context, log *mirror.Log, sequence int64, entry *mvccpb.KeyValue) error {
+func (d catalogDatabase) flushEntry(ctx context.Context, log *mirror.Log, sequence int64, entry *mvccpb.KeyValue) error {
 	change, err := decodeJSON[catalog.Change](entry.Key, entry.Value)
 	if err != nil {
 		return err

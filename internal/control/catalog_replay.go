@@ -18,13 +18,13 @@ import (
 // It does the same for a catalog that is behind log, and nothing in any other state. Several processes may call it at once.
 // It first waits for the end of the upload period. It never skips an entry: only Operator.ReplaceHiddenRecords does.
 // With revokesUndecrypted, it revokes the access keys whose secrets it cannot obtain, instead of failing.
-func (d database) ReplayCatalogLog(ctx context.Context, log *mirror.Log, revokesUndecrypted bool) error {
+func (d catalogDatabase) ReplayCatalogLog(ctx context.Context, log *mirror.Log, revokesUndecrypted bool) error {
 	if _, err := d.checkLogEnd(ctx, log); err != nil && !errors.Is(err, errReplayPending) {
 		slog.Debug("cannot compare the catalog with its log", "error", err)
 	}
-	err := d.replayCatalogLog(ctx, log, catalog.Contents{})
+	err := d.replayWithReplica(ctx, log, catalog.Contents{})
 	for err == errUploadPeriod && sleep(ctx, maxReplicaPollInterval) {
-		err = d.replayCatalogLog(ctx, log, catalog.Contents{})
+		err = d.replayWithReplica(ctx, log, catalog.Contents{})
 	}
 	if ids, isUndecrypted := errors.AsType[undecryptedKeysError](err); isUndecrypted && revokesUndecrypted {
 		return d.revokeUndecryptedKeys(ctx, log, ids)
@@ -40,14 +40,14 @@ func (e undecryptedKeysError) Error() string {
 }
 
 // revokeUndecryptedKeys completes a replay. The revocations go through log, so that they also reach the proxies that have the secrets.
-func (d database) revokeUndecryptedKeys(ctx context.Context, log *mirror.Log, ids []string) error {
+func (d catalogDatabase) revokeUndecryptedKeys(ctx context.Context, log *mirror.Log, ids []string) error {
 	slog.Warn("revoking access keys whose secrets cannot be decrypted", "access_key_ids", ids)
 	for _, id := range ids {
 		if _, err := d.commit(ctx, nil, clientv3.OpDelete(accessKeyPrefix+id), putUnloggedRevocation(id), touchCatalog()); err != nil {
 			return err
 		}
 	}
-	if err := d.replayCatalogLog(ctx, log, catalog.Contents{}); err != nil {
+	if err := d.replayWithReplica(ctx, log, catalog.Contents{}); err != nil {
 		return err
 	}
 	return d.logRevocation(ctx, log, ids[0])
@@ -59,7 +59,7 @@ var uploadPeriodSeconds int64 = 10
 var errUploadPeriod = errors.New("the proxies may still upload a newer catalog")
 
 // beginReplay returns the operations that make the catalog wait for the changes after sequence.
-func (d database) beginReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
+func (d catalogDatabase) beginReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	lease, err := d.etcd.Grant(ctx, uploadPeriodSeconds)
@@ -69,9 +69,9 @@ func (d database) beginReplay(ctx context.Context, sequence int64) ([]clientv3.O
 	return []clientv3.Op{clientv3.OpPut(restoredSequenceKey, encodeJSON(sequence)), clientv3.OpPut(uploadPeriodKey, "", clientv3.WithLease(lease.ID))}, nil
 }
 
-// replayCatalogLog needs no entry of log that replica, a proxy's copy of the catalog, includes. It commits
+// replayWithReplica needs no entry of log that replica, a proxy's copy of the catalog, includes. It commits
 // uploadOperations if it uploads replica.
-func (d database) replayCatalogLog(ctx context.Context, log *mirror.Log, replica catalog.Contents, uploadOperations ...clientv3.Op) error {
+func (d catalogDatabase) replayWithReplica(ctx context.Context, log *mirror.Log, replica catalog.Contents, uploadOperations ...clientv3.Op) error {
 	for {
 		if marker, err := d.readKeys(ctx, restoredSequenceKey); err != nil || marker.Count == 0 {
 			return err
@@ -116,7 +116,7 @@ func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool 
 }
 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.
-func (d database) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue) error {
+func (d catalogDatabase) completeRestore(ctx context.Context, log *mirror.Log, restored *state, outbox []*mvccpb.KeyValue) error {
 	contents, err := replayOnto(restored, log, func(contents *catalog.Contents) error { return recoverContents(ctx, log, contents) })
 	if err != nil {
 		return err
@@ -155,8 +155,8 @@ func replayOnto(restored *state, log *mirror.Log, applyLog func(*catalog.Content
 
 // replaceContents stores contents and extraOperations in batches, and then commits completion. It stops without an error as
 // soon as another process has changed the catalog since restored was read.
-func (d database) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, extraOperations []clientv3.Op, completion ...clientv3.Op) error {
-	m, err := d.readMap(ctx)
+func (d catalogDatabase) replaceContents(ctx context.Context, restored *state, contents catalog.Contents, extraOperations []clientv3.Op, completion ...clientv3.Op) error {
+	m, err := d.ReadMap(ctx)
 	if err != nil {
 		return err
 	}

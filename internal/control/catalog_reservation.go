@@ -16,13 +16,9 @@ import (
 
 // A change is in the log before it takes effect, so a restore finds every change that a
 // process has seen. Its author reserves the next entry in etcd, stores the entry, and then applies it to etcd.
-const (
-	// reservationKey holds a reservation. No other change commits while it exists.
-	reservationKey = catalogPrefix + "reservation"
-	// reservationTimeout is how long a change waits for the holder of a reservation before it takes over. It is
-	// below logTimeout, after which the changes that are queued in the same proxy fail.
-	reservationTimeout = logTimeout - 2*time.Second
-)
+// reservationTimeout is how long a change waits for the holder of a reservation before it takes over. It is
+// below logTimeout, after which the changes that are queued in the same proxy fail.
+const reservationTimeout = logTimeout - 2*time.Second
 
 // writeIntent is a change that may be in the log, and is not applied to etcd yet.
 type writeIntent struct {
@@ -33,8 +29,9 @@ type writeIntent struct {
 	IsCanceled bool `json:"is_canceled,omitempty"`
 	// IsReleased means that no process is storing the entry.
 	IsReleased bool `json:"is_released,omitempty"`
-	// createRevision identifies the reservation, and modRevision its holder.
-	createRevision, modRevision int64
+	// CreateRevision identifies the reservation, and ModRevision its holder.
+	CreateRevision int64 `json:"-"`
+	ModRevision    int64 `json:"-"`
 }
 
 // decodeReservation returns nil for a deleted entry.
@@ -44,7 +41,7 @@ func decodeReservation(entry *mvccpb.KeyValue) (*writeIntent, error) {
 	}
 	r, err := decodeJSON[writeIntent](entry.Key, entry.Value)
 	if err == nil {
-		r.createRevision, r.modRevision = entry.CreateRevision, entry.ModRevision
+		r.CreateRevision, r.ModRevision = entry.CreateRevision, entry.ModRevision
 	}
 	return r, err
 }
@@ -54,26 +51,26 @@ func (r writeIntent) buildEmptyChange() catalog.Change {
 }
 
 func (r writeIntent) isPending() clientv3.Cmp {
-	return clientv3.Compare(clientv3.CreateRevision(reservationKey), "=", r.createRevision)
+	return clientv3.Compare(clientv3.CreateRevision(reservationKey), "=", r.CreateRevision)
 }
 
 func putReservation(r writeIntent) clientv3.Op {
 	return clientv3.OpPut(reservationKey, encodeWithChecksum(reservationKey, r, format.Version3))
 }
 
-// storeReservation replaces the reservation with r.modRevision, which is 0 for none, and updates the revisions of r.
-func (d database) storeReservation(ctx context.Context, conditions []clientv3.Cmp, r *writeIntent) (isStored bool, _ error) {
-	response, err := d.commit(ctx, append([]clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, conditions...), putReservation(*r))
+// storeReservation replaces the reservation with r.ModRevision, which is 0 for none, and updates the revisions of r.
+func (d catalogDatabase) storeReservation(ctx context.Context, conditions []clientv3.Cmp, r *writeIntent) (isStored bool, _ error) {
+	response, err := d.commit(ctx, append([]clientv3.Cmp{hasRevision(reservationKey, r.ModRevision)}, conditions...), putReservation(*r))
 	if err != nil || !response.Succeeded {
 		return false, err
 	}
-	r.createRevision, r.modRevision = cmp.Or(r.createRevision, response.Header.Revision), response.Header.Revision
+	r.CreateRevision, r.ModRevision = cmp.Or(r.CreateRevision, response.Header.Revision), response.Header.Revision
 	return true, nil
 }
 
 // commitWithReservation returns a catalog revision that has the change of r, or 0 if one of conditions is false.
 // It cancels a reservation that it cannot complete.
-func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent) (int64, error) {
+func (d catalogDatabase) commitWithReservation(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent) (int64, error) {
 	if isStored, err := d.storeReservation(ctx, conditions, &r); !isStored {
 		return 0, err
 	}
@@ -96,7 +93,7 @@ func (d database) commitWithReservation(ctx context.Context, log *mirror.Log, co
 }
 
 // completeReservation stores the entry of r, and applies whichever change the entry then has.
-func (d database) completeReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
+func (d catalogDatabase) completeReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	change := r.Change
 	if r.IsCanceled {
 		change = r.buildEmptyChange()
@@ -116,7 +113,7 @@ func (d database) completeReservation(ctx context.Context, log *mirror.Log, r wr
 }
 
 // applyReservation ends r, whose entry holds stored. It reopens the replay if another control plane has written that.
-func (d database) applyReservation(ctx context.Context, log *mirror.Log, r writeIntent, stored catalog.Change) error {
+func (d catalogDatabase) applyReservation(ctx context.Context, log *mirror.Log, r writeIntent, stored catalog.Change) error {
 	operations := []clientv3.Op{clientv3.OpDelete(reservationKey), incrementLogSequence(), touchCatalog()}
 	if mirror.IsSameChange(stored, r.Change) {
 		operations = append(operations, putChange(r.Change.Contents, r.DeletedPrefix, format.Version3)...)
@@ -124,7 +121,7 @@ func (d database) applyReservation(ctx context.Context, log *mirror.Log, r write
 		position, err := d.readLogPosition(ctx)
 		if err != nil {
 			return err
-		} else if position.reservation == nil || position.reservation.modRevision != r.modRevision {
+		} else if position.reservation == nil || position.reservation.ModRevision != r.ModRevision {
 			return errReservationChanged
 		}
 		return d.reopenReplay(ctx, position, position.sequence)
@@ -144,12 +141,12 @@ func (d database) applyReservation(ctx context.Context, log *mirror.Log, r write
 var errReservationChanged = errors.New("another process has taken over the reserved entry of the catalog's log")
 
 // awaitReservation returns nil once r has ended or changed its holder. It takes over after reservationTimeout.
-func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
+func (d catalogDatabase) awaitReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	if !r.IsReleased {
 		watchCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), reservationTimeout)
 		defer cancel()
 		select {
-		case response := <-d.etcd.Watch(watchCtx, reservationKey, clientv3.WithRev(r.modRevision+1)):
+		case response := <-d.etcd.Watch(watchCtx, reservationKey, clientv3.WithRev(r.ModRevision+1)):
 			if len(response.Events) > 0 {
 				return nil
 			}
@@ -162,24 +159,24 @@ func (d database) awaitReservation(ctx context.Context, log *mirror.Log, r write
 
 // takeOverReservation cancels and completes r, unless r has ended or changed its holder. The client of r, or its
 // permission, may have gone since.
-func (d database) takeOverReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
+func (d catalogDatabase) takeOverReservation(ctx context.Context, log *mirror.Log, r writeIntent) error {
 	r.IsCanceled, r.IsReleased = true, false
-	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
+	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.ModRevision)}, putReservation(r))
 	if err != nil || !response.Succeeded {
 		return err
 	}
-	r.modRevision = response.Header.Revision
+	r.ModRevision = response.Header.Revision
 	err = d.completeReservation(ctx, log, r)
 	if err == nil || err == errReservationChanged {
 		return nil
 	}
 	r.IsReleased = true
-	_, releaseError := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.modRevision)}, putReservation(r))
+	_, releaseError := d.commit(ctx, []clientv3.Cmp{hasRevision(reservationKey, r.ModRevision)}, putReservation(r))
 	return errors.Join(err, releaseError)
 }
 
 // abandonReservation ends r, whose entry is lost, without its change. A checkpoint follows for the proxies that have read the entry.
-func (d database) abandonReservation(ctx context.Context, r writeIntent) error {
+func (d catalogDatabase) abandonReservation(ctx context.Context, r writeIntent) error {
 	value, _, err := d.readValue(ctx, logSequenceKey, errReplayPending)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (s *state) discardCatalog() {
 
 // distrustStoredCatalog returns the operations that make the control plane replay the whole log. They must accompany the upload
 // of a map of version 4 to members that run on directories from before the upgrade.
-func (d database) distrustStoredCatalog(ctx context.Context) ([]clientv3.Op, error) {
+func (d catalogDatabase) distrustStoredCatalog(ctx context.Context) ([]clientv3.Op, error) {
 	operations, err := d.restartReplay(ctx, 0)
 	return append(operations, clientv3.OpDelete(outboxPrefix, clientv3.WithPrefix()), clientv3.OpDelete(revocationPrefix, clientv3.WithPrefix())), err
 }

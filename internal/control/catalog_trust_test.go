@@ -35,7 +35,7 @@ func startVersion3History(t *testing.T, clusterVersion format.Version) *version3
 	c, ctx := startTestCluster(t, 1, protocol.SlotCount), t.Context()
 	file, err := readSnapshot(getVersion3Path("backup.json"))
 	require.NoError(t, err)
-	m, err := c.readMap(ctx)
+	m, err := c.ReadMap(ctx)
 	require.NoError(t, err)
 	m.ClusterID, m.ClusterVersion = file.clusterMap.ClusterID, clusterVersion
 	_, err = c.commit(ctx, nil, clientv3.OpDelete("/", clientv3.WithPrefix()))
@@ -116,7 +116,7 @@ func TestCacheOfVersion3IsNotUploaded(t *testing.T) {
 			h := startVersion3History(t, format.Version4)
 			h.restoreBackup(h.takeBackup())
 			h.waitForContents(h.connect(copyVersion3Cache(t, name), true), h.expected)
-			m, err := h.readMap(t.Context())
+			m, err := h.ReadMap(t.Context())
 			require.NoError(t, err)
 			require.Zero(t, m.GetGeneration())
 		})

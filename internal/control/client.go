@@ -48,7 +48,7 @@ type ClientOptions struct {
 // Client is a replica of the cluster state that keeps working while the control plane is down.
 // It is safe for concurrent use.
 type Client struct {
-	database
+	catalogDatabase
 	options ClientOptions
 	// instanceID names this run of a proxy in etcd keys.
 	instanceID string

@@ -37,7 +37,7 @@ func probeClient(ctx context.Context, catalogRevision int64) (*clientLiveness, e
 }
 
 // isProofOutdated reports whether the entry of edit has changed since edit.proof. s has only that entry.
-func (d database) isProofOutdated(ctx context.Context, edit catalogEdit, s *state) (bool, error) {
+func (d catalogDatabase) isProofOutdated(ctx context.Context, edit catalogEdit, s *state) (bool, error) {
 	if edit.proof == nil || edit.proof.catalogRevision == s.catalogRevision {
 		return false, nil
 	}
@@ -58,14 +58,14 @@ func (p *clientLiveness) repeatProbe(ctx context.Context, catalogRevision int64)
 
 // commitAfterProbe is commitWithReservation for a change with an outdated proof. It reserves the entry for an empty change
 // while repeatProbe runs, so no other change outdates that probe, and a takeover cannot apply the change of r.
-func (d database) commitAfterProbe(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent, repeatProbe func() error) (revision int64, _ error) {
+func (d catalogDatabase) commitAfterProbe(ctx context.Context, log *mirror.Log, conditions []clientv3.Cmp, r writeIntent, repeatProbe func() error) (revision int64, _ error) {
 	placeholder := writeIntent{Change: r.buildEmptyChange()}
 	if isStored, err := d.storeReservation(ctx, conditions, &placeholder); !isStored {
 		return 0, err
 	}
 	err := repeatProbe()
 	if err == nil {
-		r.createRevision, r.modRevision = placeholder.createRevision, placeholder.modRevision
+		r.CreateRevision, r.ModRevision = placeholder.CreateRevision, placeholder.ModRevision
 		revision, err = d.commitWithReservation(ctx, log, conditions, r)
 	}
 	if revision == 0 {

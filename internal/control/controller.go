@@ -19,8 +19,6 @@ const (
 	maxReportsPerStep = 1000
 	// stepIntervalPerNode spaces map versions, each of which every process must apply.
 	stepIntervalPerNode = 2 * time.Millisecond
-	// pendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
-	pendingVotesKey = "/v1/pending-votes"
 )
 
 // controller advances membership while its member leads etcd. Every change is a compare-and-swap
@@ -73,7 +71,7 @@ func (d database) forwardEvents(ctx context.Context, prefix string, events chan<
 // runStep applies the servers' reports and the latest observation of the monitor, and returns the map.
 func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 	latest := c.monitor.latest.Load()
-	m, err := c.readMap(ctx)
+	m, err := c.ReadMap(ctx)
 	if err != nil || latest == nil {
 		return m, err
 	}

@@ -30,6 +30,10 @@ const (
 	keepAliveInterval = 10 * time.Second
 	// leaderRetryDelay spaces the attempts of a request that members without a leader refuse.
 	leaderRetryDelay = 100 * time.Millisecond
+	// maxProxyRetryDelay lets a proxy reach a restored control plane well within uploadPeriodSeconds.
+	maxProxyRetryDelay = 1500 * time.Millisecond
+	// peerScheme begins every URL of a member.
+	peerScheme = "https://"
 )
 
 // Access tells a process how to reach the control plane.
@@ -185,7 +189,8 @@ func (d database) updateMap(ctx context.Context, change func(*placement.Map) err
 	return next, err
 }
 
-func (d database) readMap(ctx context.Context) (*placement.Map, error) {
+// ReadMap returns the current map.
+func (d database) ReadMap(ctx context.Context) (*placement.Map, error) {
 	value, _, err := d.readValue(ctx, mapKey, ErrNotInitialized)
 	if err != nil {
 		return nil, err

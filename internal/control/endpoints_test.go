@@ -8,7 +8,7 @@ import (
 
 func TestClientLearnsTheAddressOfANewMember(t *testing.T) {
 	c := startLoggingCluster(t)
-	client := &Client{database: c.database, lifetime: t.Context()}
+	client := &Client{catalogDatabase: c.catalogDatabase, lifetime: t.Context()}
 	initialAddresses := client.updateEndpoints(nil)
 	require.Equal(t, c.access.Endpoints, initialAddresses)
 	added := &testMember{options: ServerOptions{

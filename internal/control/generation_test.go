@@ -49,7 +49,7 @@ func TestServersOfAnOlderGenerationAllowNoNewEpoch(t *testing.T) {
 func TestCopiesOfAControlPlaneGiveAnEpochTheSameHolders(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount+1)
-	first, err := c.readMap(t.Context())
+	first, err := c.ReadMap(t.Context())
 	require.NoError(t, err)
 	// No server that the other copy probes has received the new map yet.
 	replaceHolder := func(slot protocol.Slot) (assignment protocol.Assignment) {

@@ -70,7 +70,7 @@ func (o *Operator) answerHealthQuery(ctx context.Context, prober *prober, query 
 	if err != nil {
 		return nil, err
 	}
-	m, err := o.readMap(ctx)
+	m, err := o.ReadMap(ctx)
 	if err != nil {
 		return nil, err
 	}

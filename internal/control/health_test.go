@@ -34,7 +34,7 @@ func TestUnconfirmedRestoredMapApprovesNoServer(t *testing.T) {
 		}
 	}
 	requireApproval(false)
-	m, err := c.readMap(t.Context())
+	m, err := c.ReadMap(t.Context())
 	require.NoError(t, err)
 	for _, server := range c.servers {
 		server.client.Store(c.newClientWithMapVersion(m.Version))

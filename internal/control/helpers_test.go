@@ -200,7 +200,7 @@ func (c *testCluster) followControlPlane() *state {
 	if err != nil {
 		current = newState()
 	}
-	current.clusterMap, err = c.readMap(ctx)
+	current.clusterMap, err = c.ReadMap(ctx)
 	if err != nil {
 		current.clusterMap = c.lastMap.Load()
 	} else {

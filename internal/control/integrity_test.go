@@ -99,7 +99,7 @@ func TestRunningMemberWithholdsADamagedKeyAndStops(t *testing.T) {
 	c.members[0].stop()
 	server, err := StartServer(t.Context(), c.members[0].options)
 	require.NoError(t, err)
-	waitUntil(t, "the reconnection", func() bool { _, err := c.readMap(t.Context()); return err == nil })
+	waitUntil(t, "the reconnection", func() bool { _, err := c.ReadMap(t.Context()); return err == nil })
 	// Nothing writes to the database between this commit and Run.
 	server.etcd.Server.KV().Commit()
 	c.damageEntry(c.readEntry(logSequenceKey), flipLastDigit)

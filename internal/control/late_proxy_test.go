@@ -22,8 +22,8 @@ func TestUploadWithoutASecretDoesNotEndTheWaitForIt(t *testing.T) {
 	require.NoError(t, c.log.UpdateContents(&staleContents))
 	c.restoreBackup(backup)
 	require.ErrorContains(t, c.ReplayCatalogLog(ctx, c.log, false), key.ID)
-	require.ErrorContains(t, c.replayCatalogLog(ctx, c.log, staleContents), key.ID)
-	require.NoError(t, c.replayCatalogLog(ctx, c.log, expected))
+	require.ErrorContains(t, c.replayWithReplica(ctx, c.log, staleContents), key.ID)
+	require.NoError(t, c.replayWithReplica(ctx, c.log, expected))
 	require.Equal(t, expected, c.readContents())
 }
 

@@ -81,7 +81,7 @@ func startConfirmedCluster(t *testing.T) *testCluster {
 	member.options.skipsLogComparisons = false
 	member.start(t)
 	waitUntil(t, "the member's confirmation", member.server.confirmation.Load)
-	waitUntil(t, "the reconnection", func() bool { _, err := c.readMap(t.Context()); return err == nil })
+	waitUntil(t, "the reconnection", func() bool { _, err := c.ReadMap(t.Context()); return err == nil })
 	return c
 }
 

@@ -46,7 +46,7 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 
 // ReadCurrentBucket returns the named bucket with every change that has completed before the call, or
 // catalog.ErrNoSuchBucket. It fails after a restore, until the changes since the backup are replayed.
-func (d database) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
+func (d catalogDatabase) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
 	s, err := d.readState(ctx, clientv3.OpGet(bucketPrefix+name), clientv3.OpGet(restoredSequenceKey))
 	switch {
 	case err != nil:
@@ -68,7 +68,7 @@ type RuleSource struct {
 // ReadCurrentBucket returns a bucket with rules only if the control plane is known to be current: it belongs
 // to this cluster, has the end of the log, and has been resumed after a restore.
 func (s RuleSource) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
-	bucket, err := s.database.ReadCurrentBucket(ctx, name)
+	bucket, err := s.catalogDatabase.ReadCurrentBucket(ctx, name)
 	if err != nil || bucket.Lifecycle == "" {
 		return bucket, err
 	}

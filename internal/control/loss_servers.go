@@ -26,7 +26,7 @@ import (
 // of a read nor report to the leader. The store of ListUnreadable, FindLoss and ReplaceHiddenRecords must fail
 // its calls to them without waiting, because a read that times out does not establish a loss.
 func (o *Operator) FindSilentServers(ctx context.Context, credentials *security.Credentials) ([]protocol.NodeID, error) {
-	m, err := o.readMap(ctx)
+	m, err := o.ReadMap(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (c *MapCache) RefreshMap(ctx context.Context) error {
 	if cached := c.GetMap(); cached != nil && cached.Version >= identity.Version {
 		return nil
 	}
-	m, err := c.database.readMap(ctx)
+	m, err := c.database.ReadMap(ctx)
 	if err == nil {
 		c.current.Store(m)
 	}

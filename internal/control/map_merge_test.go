@@ -25,7 +25,7 @@ func TestDivergedMapsKeepTheProgressOfBoth(t *testing.T) {
 			})
 			require.NoError(t, err)
 			// The server stays up across the rollback.
-			server := &Client{database: c.database, lifetime: ctx, options: ClientOptions{Directory: t.TempDir()}}
+			server := &Client{catalogDatabase: c.catalogDatabase, lifetime: ctx, options: ClientOptions{Directory: t.TempDir()}}
 			for range 2 {
 				_, err = server.loadState()
 				require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestDivergedMapsKeepTheProgressOfBoth(t *testing.T) {
 			require.NoError(t, err)
 			_, err = server.loadState()
 			require.NoError(t, err)
-			merged, err := c.readMap(ctx)
+			merged, err := c.ReadMap(ctx)
 			require.NoError(t, err)
 			require.Equal(t, original.Nodes, merged.Nodes)
 			require.EqualValues(t, 2, merged.Partitions[3].Epoch)

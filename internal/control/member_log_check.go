@@ -40,7 +40,7 @@ func (s *Server) runLogComparisons(ctx context.Context) {
 	// The disconnection fails a pending read, which would delay the member's stop by a deadline.
 	context.AfterFunc(ctx, disconnect)
 	for {
-		missingSequence, err := s.local.checkLogEnd(ctx, log)
+		missingSequence, err := catalogDatabase{s.local}.checkLogEnd(ctx, log)
 		if missingSequence > 0 || err == nil {
 			s.confirmation.Store(missingSequence == 0)
 		}
@@ -57,7 +57,7 @@ func (d database) refreshMap(ctx context.Context, current *atomic.Pointer[placem
 	if previous := current.Load(); err != nil || previous != nil && previous.Version == identity.Version {
 		return err
 	}
-	m, err := d.readMap(ctx)
+	m, err := d.ReadMap(ctx)
 	if err == nil {
 		current.Store(m)
 	}

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	peerScheme = "https://"
 	// memberChangeTimeout covers an election, and the 5 s for which etcd refuses changes after a
 	// member has connected.
 	memberChangeTimeout = 30 * time.Second

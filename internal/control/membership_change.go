@@ -44,7 +44,7 @@ func (o *Operator) changeMembership(ctx context.Context, preview func(*placement
 		return nil, err
 	}
 	defer unlock()
-	current, err := o.readMap(ctx)
+	current, err := o.ReadMap(ctx)
 	if err != nil {
 		return nil, err
 	}

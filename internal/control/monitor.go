@@ -31,7 +31,7 @@ type observation struct {
 
 // monitor probes the storage servers while its member leads, for the controller and the metrics.
 type monitor struct {
-	database
+	catalogDatabase
 	prober *prober
 	// latest is nil before the first round.
 	latest atomic.Pointer[observation]
@@ -46,7 +46,7 @@ func (m *monitor) run(ctx context.Context) {
 	changes := make(chan struct{}, 1)
 	go m.forwardEvents(ctx, clusterPrefix, changes)
 	for ctx.Err() == nil {
-		clusterMap, err := m.readMap(ctx)
+		clusterMap, err := m.ReadMap(ctx)
 		settings, settingsErr := m.readSettings(ctx)
 		if errors.Join(err, settingsErr) != nil {
 			sleep(ctx, time.Second) // The controller logs the same error.

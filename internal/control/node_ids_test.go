@@ -67,7 +67,7 @@ func TestRefusedAndConcurrentAdditionsSkipNoNodeID(t *testing.T) {
 		})
 	}
 	require.NoError(t, additions.Wait())
-	m, err := c.readMap(t.Context())
+	m, err := c.ReadMap(t.Context())
 	require.NoError(t, err)
 	require.Len(t, m.Nodes, len(c.servers))
 }

@@ -17,7 +17,7 @@ import (
 
 // Operator performs administrative operations directly on etcd.
 type Operator struct {
-	database
+	catalogDatabase
 	credentials *security.Credentials
 	// ConfirmMajorityLoss, if set, lets a restore or a change of membership continue without a majority of the storage servers.
 	// It receives the names of the holders that are silent or cannot write, and returns an error to cancel the command.
@@ -32,7 +32,7 @@ func NewOperator(access Access) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Operator{database: db, credentials: access.Credentials, followTimeout: defaultFollowTimeout}, nil
+	return &Operator{catalogDatabase: catalogDatabase{db}, credentials: access.Credentials, followTimeout: defaultFollowTimeout}, nil
 }
 
 // Close disconnects.
@@ -83,9 +83,6 @@ func validateAdminAddresses(nodes []placement.Node) error {
 	}
 	return nil
 }
-
-// ReadMap returns the current map.
-func (o *Operator) ReadMap(ctx context.Context) (*placement.Map, error) { return o.readMap(ctx) }
 
 // UpdateSettings applies update atomically and returns the result.
 func (o *Operator) UpdateSettings(ctx context.Context, update func(*Settings)) (settings *Settings, err error) {

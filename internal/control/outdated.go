@@ -16,7 +16,7 @@ import (
 
 // checkLogEnd returns nil if the catalog has every change in log. Otherwise it reopens the replay, and returns
 // errReplayPending with the number of a missing change.
-func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequence int64, _ error) {
+func (d catalogDatabase) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequence int64, _ error) {
 	if err := checkLogVersion(log); err != nil {
 		return 0, err
 	}
@@ -49,7 +49,7 @@ func (d database) checkLogEnd(ctx context.Context, log *mirror.Log) (missingSequ
 }
 
 // resolveConflict returns nil if the stored entry of conflict includes the change in outboxEntry. Otherwise it reopens the replay.
-func (d database) resolveConflict(ctx context.Context, conflict *mirror.ConflictError, outboxEntry *mvccpb.KeyValue) error {
+func (d catalogDatabase) resolveConflict(ctx context.Context, conflict *mirror.ConflictError, outboxEntry *mvccpb.KeyValue) error {
 	// Each writer of a checkpoint reads the catalog at another moment.
 	if conflict.Stored.IsCheckpoint {
 		current, err := d.readCatalog(ctx)
@@ -75,7 +75,7 @@ func (d database) resolveConflict(ctx context.Context, conflict *mirror.Conflict
 
 // offerCatalog reopens the replay for a proxy whose copy has replicaSequence, if the catalog is behind that. It reports
 // isDiverged instead if the catalog has had changes of its own since a restore that lacked the proxy's, or if the copy is from another restore.
-func (d database) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequence int64) (isDiverged bool, _ error) {
+func (d catalogDatabase) offerCatalog(ctx context.Context, log *mirror.Log, replicaSequence int64) (isDiverged bool, _ error) {
 	position, err := d.readLogPosition(ctx)
 	switch {
 	case err != nil || position.sequence >= replicaSequence:
@@ -105,7 +105,7 @@ func (p logPosition) isReserved(sequence int64) bool {
 }
 
 // readLogPosition returns errReplayPending during a replay.
-func (d database) readLogPosition(ctx context.Context) (position logPosition, _ error) {
+func (d catalogDatabase) readLogPosition(ctx context.Context) (position logPosition, _ error) {
 	response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(restoredSequenceKey, 0)}, clientv3.OpGet(catalogRevisionKey), clientv3.OpGet(logSequenceKey),
 		clientv3.OpGet(outboxPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()), clientv3.OpGet(initialNodeCountKey), clientv3.OpGet(reservationKey))
 	if err != nil {
@@ -132,7 +132,7 @@ func (d database) readLogPosition(ctx context.Context) (position logPosition, _ 
 
 // reopenReplay makes the catalog wait for the changes after sequence, with extraOperations, and returns errReplayPending.
 // It pauses membership, because the map may be as old. It does nothing and returns another error if position has changed.
-func (d database) reopenReplay(ctx context.Context, position logPosition, sequence int64, extraOperations ...clientv3.Op) error {
+func (d catalogDatabase) reopenReplay(ctx context.Context, position logPosition, sequence int64, extraOperations ...clientv3.Op) error {
 	pause, err := d.pauseMembership(ctx)
 	if err != nil {
 		return err
@@ -153,13 +153,13 @@ func (d database) reopenReplay(ctx context.Context, position logPosition, sequen
 }
 
 // restartReplay is beginReplay for a control plane that has been in use.
-func (d database) restartReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
+func (d catalogDatabase) restartReplay(ctx context.Context, sequence int64) ([]clientv3.Op, error) {
 	operations, err := d.beginReplay(ctx, sequence)
 	return append(operations, clientv3.OpDelete(logSequenceKey), clientv3.OpDelete(reservationKey), clientv3.OpDelete(initialNodeCountKey), touchCatalog()), err
 }
 
 // pauseMembership returns the operation that sets Settings.MembershipPaused.
-func (d database) pauseMembership(ctx context.Context) (clientv3.Op, error) {
+func (d catalogDatabase) pauseMembership(ctx context.Context) (clientv3.Op, error) {
 	settings, err := d.readSettings(ctx)
 	if err != nil {
 		return clientv3.Op{}, err

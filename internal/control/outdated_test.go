@@ -36,7 +36,7 @@ func (c *testCluster) copyMemberDirectory() (rollBack func()) {
 	member, directory := c.members[0], c.t.TempDir()
 	restart := func() {
 		member.start(c.t)
-		waitUntil(c.t, "the reconnection", func() bool { _, err := c.readMap(c.t.Context()); return err == nil })
+		waitUntil(c.t, "the reconnection", func() bool { _, err := c.ReadMap(c.t.Context()); return err == nil })
 	}
 	member.stop()
 	require.NoError(c.t, os.CopyFS(directory, os.DirFS(member.options.Directory)))
@@ -172,14 +172,14 @@ func TestCopyWithoutOldSecretsDeletesNoKey(t *testing.T) {
 	require.Len(t, proxy.state.Load().catalog.AccessKeys, 1)
 	cached, path := proxy.state.Load(), filepath.Join(t.TempDir(), CacheFileName)
 	var err error
-	cached.clusterMap, err = c.readMap(ctx)
+	cached.clusterMap, err = c.ReadMap(ctx)
 	require.NoError(t, err)
 	require.NoError(t, writeSnapshot(path, cached))
 	cached, err = readSnapshot(path)
 	require.NoError(t, err)
 
 	c.restoreBackup(backup)
-	waitUntil(t, "the replay", func() bool { return c.replayCatalogLog(ctx, c.log, cached.catalog) == nil })
+	waitUntil(t, "the replay", func() bool { return c.replayWithReplica(ctx, c.log, cached.catalog) == nil })
 	require.Equal(t, expected, c.readContents())
 }
 
@@ -200,7 +200,7 @@ func (c *testCluster) newClientWithMapVersion(version uint64) *Client {
 func TestMemberThatMissedARestoreStops(t *testing.T) {
 	for name, showGeneration := range map[string]func(*testCluster){
 		"client": func(c *testCluster) {
-			m, err := c.readMap(c.t.Context())
+			m, err := c.ReadMap(c.t.Context())
 			require.NoError(c.t, err)
 			access := c.access
 			m.Version += placement.VersionsPerGeneration
@@ -259,7 +259,7 @@ func TestServerStoresItsMapBeforeItUsesANewEpoch(t *testing.T) {
 	c := startLoggingCluster(t)
 	previous, client := newState(), &Client{options: ClientOptions{Directory: t.TempDir(), Name: "storage-0"}}
 	var err error
-	previous.clusterMap, err = c.readMap(t.Context())
+	previous.clusterMap, err = c.ReadMap(t.Context())
 	require.NoError(t, err)
 	client.state.Store(previous)
 	next := previous.clone()
@@ -394,7 +394,7 @@ func TestCommandsOnARolledBackControlPlaneUndoNoEpoch(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.Equal(t, expected.Partitions, c.connect(directory, false).GetMap().Partitions)
-			uploaded, err := c.readMap(ctx)
+			uploaded, err := c.ReadMap(ctx)
 			require.NoError(t, err)
 			require.Equal(t, expected.Partitions, uploaded.Partitions)
 			_, err = c.ChangeNodes(ctx, NodeChanges{Add: c.createServers(1)})

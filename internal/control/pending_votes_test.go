@@ -20,7 +20,7 @@ func TestControllerPublishesTheChoiceOfAnInterruptedStep(t *testing.T) {
 func TestRestoredControllerPublishesAnEarlierChoice(t *testing.T) {
 	c := startLoggingCluster(t)
 	backupPath := c.takeBackup()
-	base, err := c.readMap(t.Context())
+	base, err := c.ReadMap(t.Context())
 	require.NoError(t, err)
 	c.members[0].stop()
 	prober := newOperatorProber(testCredentials)
@@ -70,7 +70,7 @@ func TestDestinationOfAPendingVoteIsNotSafeToDestroy(t *testing.T) {
 // chooseSuccessor lets the holders choose a change of partition 0, and records the vote without publishing it.
 func (c *testCluster) chooseSuccessor(change func(*protocol.Assignment)) {
 	ctx := c.t.Context()
-	base, err := c.readMap(ctx)
+	base, err := c.ReadMap(ctx)
 	require.NoError(c.t, err)
 	prober := newOperatorProber(testCredentials)
 	defer prober.close()

@@ -14,14 +14,8 @@ import (
 )
 
 // The leader can reach a server that a proxy cannot. Proxies have no address in the map, so they are asked through etcd.
-const (
-	// reachabilityRequestKey is written to make every proxy ping the storage servers.
-	reachabilityRequestKey = "/v1/reachability/request"
-	// reachabilityAnswerPrefix holds one reachabilityAnswer per running proxy.
-	reachabilityAnswerPrefix = "/v1/reachability/answers/"
-	// reachabilityWatchDuration ends a watch that waits for a revision from before a restore.
-	reachabilityWatchDuration = time.Minute
-)
+// reachabilityWatchDuration ends a watch that waits for a revision from before a restore.
+const reachabilityWatchDuration = time.Minute
 
 type reachabilityAnswer struct {
 	// RequestRevision is the revision of reachabilityRequestKey before the pings.

@@ -22,6 +22,8 @@ const (
 	// oldProcessSilenceSteps is the number of upgradeIntervals without a request after which an old process counts as stopped.
 	// They last twice its longest delay before a reconnection. Unlike a clock, they do not advance while the observer hangs.
 	oldProcessSilenceSteps = 60
+	// deregistrationTimeout bounds the delay of Close while the control plane is down.
+	deregistrationTimeout = 200 * time.Millisecond
 )
 
 // registration is the range of versions that a running process accepts from its clients. A process

@@ -15,14 +15,8 @@ import (
 )
 
 const (
-	// replicaTimeout is how long WaitForReplicas waits for a proxy, whose lease is shorter.
-	replicaTimeout         = timeout.CatalogReplica
-	leaseDuration          = timeout.CatalogLease
-	leaseRenewalInterval   = timeout.CatalogLeaseRenewal
-	minReplicaPollInterval = 2 * time.Millisecond
-	maxReplicaPollInterval = 200 * time.Millisecond
-	// deregistrationTimeout bounds the delay of Close while the control plane is down.
-	deregistrationTimeout = 200 * time.Millisecond
+	leaseDuration        = timeout.CatalogLease
+	leaseRenewalInterval = timeout.CatalogLeaseRenewal
 )
 
 // clockPair is one instant on two clocks. The monotonic one stops while the machine is suspended, and
@@ -118,7 +112,7 @@ func (c *Client) hasLeaseFor(duration time.Duration) bool {
 
 // WaitForReplicas implements catalog.Catalog. A replica that exceeds replicaTimeout is not awaited
 // again until it reports a revision.
-func (d database) WaitForReplicas(ctx context.Context) error {
+func (d catalogDatabase) WaitForReplicas(ctx context.Context) error {
 	_, revision, err := d.readValue(ctx, catalogRevisionKey, ErrNotInitialized)
 	if err != nil {
 		return err
@@ -168,7 +162,7 @@ func (c *Client) cancelAfterSequence(ctx context.Context, cancel func(), sequenc
 
 // waitForProbes extends WaitForReplicas to the proxies without a lease. It always waits for maxCatalogAge, because a proxy
 // that has started from its cache is unknown to the control plane.
-func (d database) waitForProbes(ctx context.Context) error {
+func (d catalogDatabase) waitForProbes(ctx context.Context) error {
 	deadline := time.Now().Add(maxCatalogAge)
 	if err := d.WaitForReplicas(ctx); err != nil {
 		return err
@@ -176,6 +170,13 @@ func (d database) waitForProbes(ctx context.Context) error {
 	sleep(ctx, time.Until(deadline))
 	return ctx.Err()
 }
+
+const (
+	// replicaTimeout is how long WaitForReplicas waits for a proxy, whose lease is shorter.
+	replicaTimeout         = timeout.CatalogReplica
+	minReplicaPollInterval = 2 * time.Millisecond
+	maxReplicaPollInterval = 200 * time.Millisecond
+)
 
 // waitForProxies returns once every entry under prefix has confirmed. It deletes those that exceed replicaTimeout.
 func (d database) waitForProxies(ctx context.Context, prefix, subject string, hasConfirmed func(*mvccpb.KeyValue) bool) error {

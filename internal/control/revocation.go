@@ -15,9 +15,6 @@ import (
 // A revocation takes effect before the log has it, so that neither a refusal of the log nor the changes that the
 // key's holder makes can delay it. It commutes with every other change, because no ID is used twice.
 
-// revocationPrefix holds the ID of each revoked key until the next entry of the log includes it.
-const revocationPrefix = catalogPrefix + "revocations/"
-
 func getUnloggedRevocations() clientv3.Op {
 	return clientv3.OpGet(revocationPrefix, clientv3.WithPrefix(), clientv3.WithLimit(catalogBatchSize))
 }
@@ -53,7 +50,7 @@ func (c *Client) uploadRevocations(local, stored *state) error {
 
 // commitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation. It records
 // an unknown id too, because the log may still have that key.
-func (d database) commitRevocation(ctx context.Context, id string) error {
+func (d catalogDatabase) commitRevocation(ctx context.Context, id string) error {
 	unknownKeyError := fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
 	if !utf8.ValidString(id) {
 		return unknownKeyError // No entry of the log, which is JSON, could include id.
@@ -85,7 +82,7 @@ func newRepeatedRevocation(id string) catalogEdit {
 }
 
 // flushChanges returns once log has the outbox and every earlier revocation.
-func (d database) flushChanges(ctx context.Context, log *mirror.Log) error {
+func (d catalogDatabase) flushChanges(ctx context.Context, log *mirror.Log) error {
 	if err := d.flushOutbox(ctx, log); err != nil {
 		return err
 	}
@@ -99,7 +96,7 @@ func (d database) flushChanges(ctx context.Context, log *mirror.Log) error {
 }
 
 // logRevocation returns once log has every earlier revocation, and then one more entry, because Client.lookAhead ignores the last.
-func (d database) logRevocation(ctx context.Context, log *mirror.Log, id string) error {
+func (d catalogDatabase) logRevocation(ctx context.Context, log *mirror.Log, id string) error {
 	if err := d.flushChanges(ctx, log); err != nil {
 		return err
 	}

@@ -40,6 +40,15 @@ const (
 	accessKeyPrefix = catalogPrefix + "keys/"
 	// catalogRevisionKey is written in every transaction that changes the catalog.
 	catalogRevisionKey = catalogPrefix + "revision"
+	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
+	// the last change, so concurrent changes do not conflict on it.
+	logSequenceKey = catalogPrefix + "log-sequence"
+	// restoredSequenceKey holds the LogSequence of a restored backup, until the later changes are replayed.
+	restoredSequenceKey = catalogPrefix + "restored-sequence"
+	// reservationKey holds a reservation. No other change commits while it exists.
+	reservationKey = catalogPrefix + "reservation"
+	// revocationPrefix holds the ID of each revoked key until the next entry of the log includes it.
+	revocationPrefix = catalogPrefix + "revocations/"
 
 	mapKey = "/v1/map"
 	// initialNodeCountKey is absent in a restored control plane.
@@ -61,6 +70,14 @@ const (
 	deletedBucketPrefix = "/v1/deleted-buckets/"
 	// actionKey holds the latest Action, from version 2 on.
 	actionKey = "/v1/operator-action"
+	// pendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
+	pendingVotesKey = "/v1/pending-votes"
+	// outboxPrefix holds the entries that have a number and are not in the catalog's log yet.
+	outboxPrefix = "/v1/catalog-outbox/"
+	// reachabilityRequestKey is written to make every proxy ping the storage servers.
+	reachabilityRequestKey = "/v1/reachability/request"
+	// reachabilityAnswerPrefix holds one reachabilityAnswer per running proxy.
+	reachabilityAnswerPrefix = "/v1/reachability/answers/"
 )
 
 // requestTimeout bounds one etcd request.

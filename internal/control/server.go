@@ -227,7 +227,7 @@ func (s *Server) startController(ctx context.Context) (stop func()) {
 	slog.Info("leading the control plane")
 	ctx, cancel := context.WithCancel(ctx)
 	client := v3client.New(s.etcd.Server)
-	m := &monitor{database: database{etcd: client}, prober: &prober{name: s.name, credentials: s.credentials}, observed: make(chan struct{}, 1)}
+	m := &monitor{catalogDatabase: catalogDatabase{database{etcd: client}}, prober: &prober{name: s.name, credentials: s.credentials}, observed: make(chan struct{}, 1)}
 	s.monitor.Store(m)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.run(ctx) })

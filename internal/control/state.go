@@ -59,7 +59,7 @@ func (s *state) updateLookahead(previous *state) {
 // getLogProgress returns a number that changes with each change of the catalog, and with each holder of a reservation.
 func (s *state) getLogProgress() int64 {
 	if s.reservation != nil {
-		return -s.reservation.modRevision
+		return -s.reservation.ModRevision
 	}
 	return s.catalogRevision
 }

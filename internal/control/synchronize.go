@@ -20,8 +20,6 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
-	// maxProxyRetryDelay lets a proxy reach a restored control plane well within uploadPeriodSeconds.
-	maxProxyRetryDelay = 1500 * time.Millisecond
 	// refreshDelay gives the watch time to deliver the map before RequestRefresh restarts it.
 	refreshDelay = time.Second
 )
@@ -132,7 +130,7 @@ func (c *Client) getCatalogEnd() string {
 func (c *Client) reconcileMap(remote mapIdentity) (*placement.Map, error) {
 	current := c.state.Load()
 	if current == nil {
-		return c.readMap(c.lifetime)
+		return c.ReadMap(c.lifetime)
 	}
 	local := current.clusterMap
 	if local.ClusterID != remote.ClusterID {

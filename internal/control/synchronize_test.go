@@ -15,7 +15,7 @@ func TestWatchEndsIfTheControlPlaneWasReplacedAfterTheLoad(t *testing.T) {
 		_, err := c.commit(t.Context(), nil, touchCatalog())
 		require.NoError(t, err)
 	}
-	server := &Client{database: c.database, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir()}}
+	server := &Client{catalogDatabase: c.catalogDatabase, lifetime: t.Context(), options: ClientOptions{Directory: t.TempDir()}}
 	revision, err := server.loadState()
 	require.NoError(t, err)
 	c.restoreBackup(c.takeBackup())

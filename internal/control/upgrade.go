@@ -60,7 +60,7 @@ func (o *Operator) ReadUpgradeStatus(ctx context.Context) (UpgradeStatus, error)
 
 // readUpgradeStatus also returns the entries under replicaPrefix of the awaited proxies.
 func (d database) readUpgradeStatus(ctx context.Context) (status UpgradeStatus, oldProxies []*mvccpb.KeyValue, _ error) {
-	m, err := d.readMap(ctx)
+	m, err := d.ReadMap(ctx)
 	if err != nil {
 		return status, nil, err
 	}
@@ -144,7 +144,7 @@ func decodeVersion(value []byte) (format.Version, error) {
 // runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
 // ends or the cluster has format.Latest.
 func (s *Server) runUpgrade(ctx context.Context) {
-	u := upgrader{database: s.local, openLog: s.openLog}
+	u := upgrader{catalogDatabase: catalogDatabase{s.local}, openLog: s.openLog}
 	u.maintainRegistration(ctx, formatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
 		if !s.GetStatus().Leader {
 			u.silentSteps = nil
@@ -189,7 +189,7 @@ func blockOlderReleases(directory string) error {
 type LogOpener func(getMap func() *placement.Map) (log *mirror.Log, disconnect func())
 
 type upgrader struct {
-	database
+	catalogDatabase
 	openLog LogOpener
 	// silentSteps counts the steps for which each reset of a proxy's report has been unanswered, by its revision.
 	silentSteps map[int64]int
@@ -227,7 +227,7 @@ func (u *upgrader) raiseClusterVersion(ctx context.Context, version format.Versi
 
 // storeLogSnapshot lets a reader of the log reach the current catalog without a copy of an older format, which version 4 does not trust.
 func (u *upgrader) storeLogSnapshot(ctx context.Context) error {
-	m, err := u.readMap(ctx)
+	m, err := u.ReadMap(ctx)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func TestHolderChangeRequiresVersion3(t *testing.T) {
 // startClusterAtVersion returns a cluster whose only awaited process is the test's own.
 func startClusterAtVersion(t *testing.T, version format.Version) *testCluster {
 	c := startTestCluster(t, 1, protocol.SlotCount)
-	m, err := c.readMap(t.Context())
+	m, err := c.ReadMap(t.Context())
 	require.NoError(t, err)
 	m.ClusterVersion = version
 	operations := []clientv3.Op{clientv3.OpPut(mapKey, string(m.Encode())), clientv3.OpPut(versionKey, formatSortableNumber(uint64(version)))}
@@ -110,7 +110,7 @@ func TestVersion4FollowsTheSnapshotOfTheLog(t *testing.T) {
 	server := c.connect(t.TempDir(), false)
 	go server.RegisterServer(ctx, 1, func() format.Version { return format.Latest }, func() string { return "" })
 	waitUntil(t, "cluster_version=3", func() bool { return server.GetClusterVersion() == format.Version3 })
-	u := upgrader{database: c.database, openLog: c.members[0].options.OpenLog}
+	u := upgrader{catalogDatabase: c.catalogDatabase, openLog: c.members[0].options.OpenLog}
 	status, err := c.ReadUpgradeStatus(ctx)
 	require.NoError(t, err)
 	require.Contains(t, status.String(), "snapshot of the catalog")
@@ -144,7 +144,7 @@ func TestReportOfASilentProxyOutlastsItsReconnection(t *testing.T) {
 	c, ctx := startTestCluster(t, 1, protocol.SlotCount), t.Context()
 	_, err := c.commit(ctx, nil, clientv3.OpPut(replicaPrefix+"old", "5"))
 	require.NoError(t, err)
-	u, stepCount := upgrader{database: c.database}, 0
+	u, stepCount := upgrader{catalogDatabase: c.catalogDatabase}, 0
 	for ; ; stepCount++ {
 		response, err := c.readKeys(ctx, replicaPrefix, clientv3.WithPrefix())
 		require.NoError(t, err)

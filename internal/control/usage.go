@@ -14,15 +14,11 @@ import (
 	"ecstore/internal/rpc"
 )
 
-const (
-	// usageInterval is how often the leader refreshes the usage in its metrics.
-	usageInterval = 30 * time.Second
-	// usageReplyTimeout bounds the delay that a silent server adds. Servers answer from memory.
-	usageReplyTimeout = 2 * time.Second
-)
+// usageReplyTimeout bounds the delay that a silent server adds. Servers answer from memory.
+const usageReplyTimeout = 2 * time.Second
 
 // collectUsage asks the storage servers of m for the usage of all buckets.
-func (d database) collectUsage(ctx context.Context, prober *prober, m *placement.Map) (*usage.Report, error) {
+func (d catalogDatabase) collectUsage(ctx context.Context, prober *prober, m *placement.Map) (*usage.Report, error) {
 	if err := m.ClusterVersion.Require(format.Version2, "the usage of buckets"); err != nil {
 		return nil, err
 	}
@@ -58,6 +54,9 @@ func (p *prober) exchangeUsage(ctx context.Context, m *placement.Map, requests m
 	pending.Wait()
 	return replies
 }
+
+// usageInterval is how often the leader refreshes the usage in its metrics.
+const usageInterval = 30 * time.Second
 
 // refreshUsage keeps m.usage current until ctx ends. A failure clears it, so that no metric is older than one round.
 func (m *monitor) refreshUsage(ctx context.Context) {
