@@ -17,6 +17,8 @@ const (
 	classWindow = requestClass(protocol.RequestReserve) + 1 + iota
 	classList
 	classDiskProbe
+	// classLogRead is a read of the catalog's log, which every proxy and control member polls without any client request.
+	classLogRead
 	classCount
 )
 
@@ -24,7 +26,7 @@ var (
 	classNames = [classCount]string{
 		protocol.RequestRead: "read", protocol.RequestLand: "land", protocol.RequestCommit: "commit",
 		protocol.RequestConfirm: "confirm", protocol.RequestBallot: "ballot", protocol.RequestDiscard: "discard", protocol.RequestReserve: "reserve",
-		classWindow: "window", classList: "list", classDiskProbe: "disk_probe",
+		classWindow: "window", classList: "list", classDiskProbe: "disk_probe", classLogRead: "log_read",
 	}
 	requestsDescription = prometheus.NewDesc("ecstore_storage_requests_total", "Requests answered, by lane, kind and status.", []string{"lane", "kind", "status"}, nil)
 )
@@ -50,11 +52,14 @@ func (m *metrics) countRequest(lane rpc.Lane, class requestClass, status protoco
 	m.requestCounts[lane][class][status].Add(1)
 }
 
-// GetClientRequestCount returns the number of requests answered outside the repair lane since Open.
-// The difference between two calls measures the client load.
+// GetClientRequestCount returns the number of requests answered outside the repair lane since Open, except the
+// reads of the catalog's log. The difference between two calls measures the client load.
 func (s *Server) GetClientRequestCount() (count uint64) {
 	for lane := range rpc.LaneRepair {
 		for class := range classCount {
+			if class == classLogRead {
+				continue
+			}
 			for status := range protocol.StatusCount {
 				count += s.metrics.requestCounts[lane][class][status].Load()
 			}

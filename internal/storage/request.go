@@ -7,6 +7,7 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -232,6 +233,8 @@ func (e *exchange) finish() {
 	class := requestClass(e.request.Kind)
 	if e.request.IsDiskProbe {
 		class = classDiskProbe
+	} else if e.request.Kind == protocol.RequestRead && strings.HasPrefix(e.request.Key, object.LogKeyPrefix) {
+		class = classLogRead
 	}
 	e.server.metrics.countRequest(e.call.Lane(), class, e.reply.Status)
 	if e.batch != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -354,6 +355,9 @@ func TestPingStatusAndMetrics(t *testing.T) {
 	f.requireOK(newRead(fetchDurable))
 	_, err := f.GetPeer().Exchange(t.Context(), rpc.LaneRepair, f.encodeRequest(newRead(fetchDurable)))
 	require.NoError(t, err)
+	logRead := newRead(fetchDurable)
+	logRead.Key = object.FormatLogKey(1)
+	f.requireOK(logRead)
 	require.EqualValues(t, 3, f.GetClientRequestCount())
 
 	for replicaState, expectedVoterCount := range map[protocol.ReplicaState]int{protocol.ReplicaStale: 0, protocol.ReplicaVoter: 1} {
@@ -377,7 +381,7 @@ func TestPingStatusAndMetrics(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, map[string]float64{"land interactive ok": 1, "commit interactive ok": 1, "read interactive ok": 1, "read repair ok": 1}, counts)
+	require.Equal(t, map[string]float64{"land interactive ok": 1, "commit interactive ok": 1, "read interactive ok": 1, "read repair ok": 1, "log_read interactive ok": 1}, counts)
 }
 
 // BenchmarkRevalidation measures cached reads, client and transport included, with many in flight.

@@ -310,5 +310,6 @@ Older files use [older terms](../README.md).
 - [Two tests never found their ports](port-searches-collide.md)
 - [The proxy's tests starved each other under the race detector](proxy-tests-starve-under-the-race-detector.md)
 - [Tests of repair and of lagging reads failed on a busy machine](repair-tests-starve-under-the-race-detector.md)
+- [The audit counted polls of the catalog's log as requests of a read](request-meter-counts-log-reads.md)
 - [A retired fragment failed a test of `accept-loss`](retired-fragment-fails-a-loss-test.md)
 - [The simulator overwrote the record of a running completion](simulator-overwrites-upload-record.md)
