@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,6 +88,22 @@ func TestEveryFlippedBitOfTheConsistentIndexIsDetected(t *testing.T) {
 	require.NoError(t, member.checkStart(t))
 }
 
+// causeRaftSnapshot writes until member has stored another snapshot. EtcdServer.ForceSnapshot would be a data race
+// outside the goroutine that applies the entries.
+func (c *testCluster) causeRaftSnapshot(member *testMember) {
+	listSnapshots := func() []string {
+		paths, err := filepath.Glob(filepath.Join(member.getEtcdDirectory(), "member", "snap", "*.snap"))
+		require.NoError(c.t, err)
+		return paths
+	}
+	previous := listSnapshots()
+	for range member.server.etcd.Config().SnapshotCount + 1 {
+		_, err := c.etcd.Put(c.t.Context(), "/filler", "")
+		require.NoError(c.t, err)
+	}
+	waitUntil(c.t, "a snapshot", func() bool { return !slices.Equal(previous, listSnapshots()) })
+}
+
 // The outcome of each of these requests depends on state that is not a key's value.
 func TestReplayRepeatsLeasesConditionsAndSnapshots(t *testing.T) {
 	c := startLoggingCluster(t)
@@ -110,7 +128,7 @@ func TestReplayRepeatsLeasesConditionsAndSnapshots(t *testing.T) {
 			_, err = c.commit(ctx, []clientv3.Cmp{hasRevision("/once", 0)}, clientv3.OpPut("/once", ""), putMaximum("/maximum", 7))
 			require.NoError(t, err)
 		}
-		member.server.etcd.Server.ForceSnapshot()
+		c.causeRaftSnapshot(member)
 		c.putKeys("/range/", 3)
 		_, err = c.etcd.Delete(ctx, "/range/", clientv3.WithPrefix())
 		require.NoError(t, err)
