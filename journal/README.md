@@ -119,6 +119,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [The simulator](simulator.md): its design, the defects that it found, and its runs.
 - [The simulator's fault budget](fault-budget.md): why two million seeds missed a loss that a real cluster showed.
 - [Independent audit](audit.md): the checker that shares no code with the others, and its findings.
+- [The duration and the reliability of CI](ci-time.md): concurrent steps, and cluster tests in virtual time.
 - [The history checker](history-checker.md): how millions of operations on one key are checked.
 - [The load generator's request engine](load-generator.md): how the load is sent and verified cheaply.
 - [Review of assumptions and design](review.md): the code read against its libraries and the standards.

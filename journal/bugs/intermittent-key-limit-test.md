@@ -12,3 +12,5 @@ CI ran five other clusters in the same process, beside a simulator with a worker
 No assertion, timeout or workload changed, nor did the product.
 
 **Test.** There is no deterministic one. With the whole package beside the simulator on 10 processors, the test took 96 s before (one run), and 26 and 30 s after.
+
+**Later.** The test now runs in [virtual time](../ci-time.md#virtual-time), which removes the cause.

@@ -14,3 +14,5 @@ No assertion, timeout or workload of a test changed. `TestStalledUploadsBlockNoT
 `TestUploadOutlastsTheFailureOfFourServers` from 53-67 s to 5-16 s. These are single runs on 32 processors, at load averages from about 80 to 200.
 
 **Test.** There is no deterministic one. The failures of these tests did not recur in the runs before the fix, so the evidence is the durations and a CPU profile.
+
+**Later.** These cluster tests now run in [virtual time](../ci-time.md#virtual-time), which removes the cause, so they need no limit on their parallelism.

@@ -11,3 +11,5 @@
 A first attempt blamed hedges and waited for the servers' state, but kept the minute, and failed again in CI.
 
 **Test.** There is no deterministic one. The five cases of `TestMoveRepeatsAFetchThatFailedTemporarily` failed after 108 s, and then passed in 10 to 21 s at a higher load (one run each).
+
+**Later.** These cluster tests now run in [virtual time](../ci-time.md#virtual-time), which removes the cause, so they need no limit on their parallelism.
