@@ -24,6 +24,8 @@ import (
 	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 	"ecstore/internal/proxy"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
@@ -73,7 +75,7 @@ func (s verifyingStore) VerifyRefusal(key string) bool {
 	var run coordinator.Run
 	var operation verifyingRead
 	operation.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
-		protocol.ReadOptions{Sink: &operation, Conditional: true})
+		read.Options{Sink: &operation, Conditional: true})
 	operation.stream, run.Attacher = protocol.StreamID(rand.Uint64()), &operation
 	err := run.Execute(&operation)
 	streams := transfer.Streams{Nodes: run.Nodes, ControlLane: rpc.LaneInteractive}
@@ -84,7 +86,7 @@ func (s verifyingStore) VerifyRefusal(key string) bool {
 // verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, opens the
 // others as a Get does, and retains no bytes.
 type verifyingRead struct {
-	protocol.Read
+	read.Read
 	stream               protocol.StreamID
 	hasUnavailableSource bool
 }
@@ -92,22 +94,22 @@ type verifyingRead struct {
 // Attach implements coordinator.Attacher.
 func (r *verifyingRead) Attach(request *protocol.Request) { request.Fetch.Stream = r.stream }
 
-// HandleReply implements protocol.Operation.
-func (r *verifyingRead) HandleReply(source protocol.Slot, tag protocol.Tag, reply *protocol.Reply) {
+// HandleReply implements quorum.Operation.
+func (r *verifyingRead) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	r.hasUnavailableSource = r.hasUnavailableSource || reply.Status == protocol.StatusOverloaded
 	r.Read.HandleReply(source, tag, reply)
 }
 
-// HandleError implements protocol.Operation.
-func (r *verifyingRead) HandleError(source protocol.Slot, tag protocol.Tag) {
+// HandleError implements quorum.Operation.
+func (r *verifyingRead) HandleError(source protocol.Slot, tag quorum.Tag) {
 	r.hasUnavailableSource = true
 	r.Read.HandleError(source, tag)
 }
 
-// NeedsBytes implements protocol.FragmentSink.
+// NeedsBytes implements read.FragmentSink.
 func (r *verifyingRead) NeedsBytes(protocol.State) bool { return true }
 
-// AcceptFragment implements protocol.FragmentSink.
+// AcceptFragment implements read.FragmentSink.
 func (r *verifyingRead) AcceptFragment(_ protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
 	if !transfer.IsInline(state.Marker) {
 		return true

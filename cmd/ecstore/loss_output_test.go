@@ -8,6 +8,8 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 )
 
 func TestListUnreadableOmitsRecoverableObjects(t *testing.T) {
@@ -30,12 +32,12 @@ func TestListUnreadableOmitsRecoverableObjects(t *testing.T) {
 
 // recordingSender accepts every request, and queues its slot and tag.
 type recordingSender struct {
-	protocol.Sender
+	quorum.Sender
 	slots []protocol.Slot
-	tags  []protocol.Tag
+	tags  []quorum.Tag
 }
 
-func (s *recordingSender) Send(slot protocol.Slot, tag protocol.Tag, _ *protocol.Request) bool {
+func (s *recordingSender) Send(slot protocol.Slot, tag quorum.Tag, _ *protocol.Request) bool {
 	s.slots, s.tags = append(s.slots, slot), append(s.tags, tag)
 	return true
 }
@@ -44,7 +46,7 @@ func TestOverloadedServerConfirmsNoRefusal(t *testing.T) {
 	for firstStatus, expected := range map[protocol.Status]bool{protocol.StatusFailed: true, protocol.StatusOverloaded: false} {
 		var sender recordingSender
 		var operation verifyingRead
-		operation.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &operation, Conditional: true})
+		operation.Init(quorum.Route{Key: "key", Sender: &sender}, read.Options{Sink: &operation, Conditional: true})
 		operation.Start()
 		for index, status := 0, firstStatus; !operation.IsFinished(); index, status = index+1, protocol.StatusFailed {
 			operation.HandleReply(sender.slots[index], sender.tags[index], &protocol.Reply{Status: status})
@@ -60,7 +62,7 @@ func TestIntactLargeObjectConfirmsNoRefusal(t *testing.T) {
 	for fragmentCount, expected := range map[protocol.Slot]bool{protocol.DataFragmentCount: false, protocol.DataFragmentCount - 1: true} {
 		var sender recordingSender
 		var operation verifyingRead
-		operation.Init(protocol.Route{Key: "key", Sender: &sender}, protocol.ReadOptions{Sink: &operation, Conditional: true})
+		operation.Init(quorum.Route{Key: "key", Sender: &sender}, read.Options{Sink: &operation, Conditional: true})
 		operation.Start()
 		for index := 0; !operation.IsFinished(); index++ {
 			slot, reply := sender.slots[index], protocol.Reply{State: state, Confirmed: id, FragmentVersion: id.Version.ID}

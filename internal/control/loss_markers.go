@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 )
 
@@ -25,7 +26,7 @@ type markerComparison struct {
 // newMarkerComparison returns the zero value if the working holders have a quorum, and thus every committed state.
 func newMarkerComparison(cluster *health.Cluster, partition protocol.PartitionID) (c markerComparison) {
 	p, assignment := &cluster.Partitions[partition], &cluster.Map.Partitions[partition]
-	if protocol.HasCurrentQuorum(p.Voters&p.Counted, p.NonEmptyReplicas&p.Counted, true) {
+	if quorum.HasCurrentQuorum(p.Voters&p.Counted, p.NonEmptyReplicas&p.Counted, true) {
 		return c
 	}
 	for slot := range protocol.AllSlots.All() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // A change fails unless its client's access key is confirmed at its last check, which cannot block. While a confirmation
@@ -42,7 +43,7 @@ type postponedOutcome struct {
 
 // postponeEvents reports whether the Operation must get no event now, and then arms the timer for the next poll.
 func (r *Run) postponeEvents() bool {
-	change, isChange := r.operation.(protocol.ClientChecker)
+	change, isChange := r.operation.(change.ClientChecker)
 	if !isChange || r.resultSent || !isAuthorizationPending(change.GetUncheckedClient()) {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -11,17 +12,17 @@ import (
 // callToken identifies a call of a Run.
 type callToken uint32
 
-func packCallToken(slot protocol.Slot, tag protocol.Tag, class trafficClass, reroutes uint8) uint32 {
+func packCallToken(slot protocol.Slot, tag quorum.Tag, class trafficClass, reroutes uint8) uint32 {
 	return uint32(slot) | uint32(tag)<<8 | uint32(class)<<16 | uint32(reroutes)<<24
 }
 
 func (t callToken) getSlot() protocol.Slot { return protocol.Slot(t) }
-func (t callToken) getTag() protocol.Tag   { return protocol.Tag(t >> 8) }
+func (t callToken) getTag() quorum.Tag     { return quorum.Tag(t >> 8) }
 func (t callToken) getClass() trafficClass { return trafficClass(t >> 16) }
 func (t callToken) getReroutes() uint8     { return uint8(t >> 24) }
 
-// Send implements protocol.Sender.
-func (r *Run) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
+// Send implements quorum.Sender.
+func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request) bool {
 	node := r.Nodes[slot]
 	if node == nil {
 		return false
@@ -118,13 +119,13 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 	}
 	switch {
 	case r.checkDeadline():
-		r.operation.HandleTimer(protocol.TimerDeadline)
+		r.operation.HandleTimer(quorum.TimerDeadline)
 	case err != nil:
 		r.recordError(r.Nodes[slot], err)
 		r.operation.HandleError(slot, token.getTag())
 	case class == classFetch && reply.Status == protocol.StatusOverloaded && !r.resultSent && !r.operation.IsDone() && !r.claimRetry():
 		r.schedule.isShed = true
-		r.operation.HandleTimer(protocol.TimerDeadline)
+		r.operation.HandleTimer(quorum.TimerDeadline)
 	default:
 		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
 			r.described = reply.State

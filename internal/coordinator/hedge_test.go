@@ -8,6 +8,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -22,7 +23,7 @@ func (f *fixture) setLoad(isExhausted, isCongested bool) {
 }
 
 // fireHedgeTimer makes the hedge due at the given age of the operation, and returns the timers that it has got.
-func (f *fixture) fireHedgeTimer(age time.Duration) []protocol.Timer {
+func (f *fixture) fireHedgeTimer(age time.Duration) []quorum.Timer {
 	f.run.mutex.Lock()
 	defer f.run.mutex.Unlock()
 	f.run.beginEvent()
@@ -47,7 +48,7 @@ func TestBudgetPostponesAHedgeButNeverDeniesIt(t *testing.T) {
 		}
 		require.Equal(t, c.isPostponed, len(f.fireHedgeTimer(time.Minute)) == 0, "%+v", c)
 		require.Equal(t, c.isPostponed && !c.hasOtherReply, len(f.fireHedgeTimer(protocol.HedgePostponement*time.Minute)) == 0, "%+v", c)
-		require.Contains(t, f.fireHedgeTimer(f.cluster.GetTiming().GetReplyTimeout()/2), protocol.TimerHedge, "%+v", c)
+		require.Contains(t, f.fireHedgeTimer(f.cluster.GetTiming().GetReplyTimeout()/2), quorum.TimerHedge, "%+v", c)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // The replies to one fan-out arrive on as many goroutines, and each would move the Operation's
@@ -18,7 +19,7 @@ type replyHold struct {
 	quota int16
 	// If isCommit is set, only the replies with tag count toward the quorum. The others are of an earlier step.
 	isCommit bool
-	tag      protocol.Tag
+	tag      quorum.Tag
 }
 
 func (h *replyHold) isOfEarlierStep(token callToken) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 )
 
@@ -41,7 +42,7 @@ type PiecePermit struct {
 	cluster *Cluster
 	nodes   [protocol.SlotCount]*Node
 	// placements is nil while fragments can still be handed off.
-	placements *protocol.Placements
+	placements *quorum.Placements
 	size       int64
 	// finishTag orders the queue fairly by bytes, so a short upload passes long pieces.
 	finishTag int64
@@ -65,7 +66,7 @@ type PiecePermit struct {
 
 // AcquirePiecePermit waits until size bytes of each fragment may go to nodes. placements is nil for a first piece. It
 // fails only if servers that the piece needs have acknowledged nothing for a whole deadline, or if client, which may be nil, has left.
-func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *protocol.Placements, size int, client protocol.Client) (*PiecePermit, error) {
+func (c *Cluster) AcquirePiecePermit(nodes []*Node, placements *quorum.Placements, size int, client protocol.Client) (*PiecePermit, error) {
 	q, p := &c.pieces, &PiecePermit{cluster: c, nodes: [protocol.SlotCount]*Node(nodes), placements: placements, size: int64(size), admitted: make(chan struct{})}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

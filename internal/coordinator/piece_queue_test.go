@@ -14,6 +14,7 @@ import (
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 )
 
@@ -238,7 +239,7 @@ func TestFirstPiecesDoNotStarveALaterOne(t *testing.T) {
 			isDone.Store(true)
 		}()
 		time.Sleep(time.Second)
-		var placements protocol.Placements
+		var placements quorum.Placements
 		for slot := range protocol.AllSlots.All() {
 			placements[slot].Add(slot)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -74,7 +75,7 @@ type diskProbe struct {
 	stream protocol.StreamID
 }
 
-func (n *Node) probeDiskIfDue(route *protocol.Route, now time.Duration) {
+func (n *Node) probeDiskIfDue(route *quorum.Route, now time.Duration) {
 	if !n.diskProbes.claimProbe(now) {
 		return
 	}

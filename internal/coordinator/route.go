@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 )
 
@@ -29,11 +30,11 @@ func choosePriority(lane rpc.Lane, purpose Purpose) admission.Priority {
 
 // Prepare binds an unused or recycled Run to the partition of key, and returns the Route for the
 // Operation that it will execute.
-func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpose) protocol.Route {
+func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpose) quorum.Route {
 	v, now := cluster.getView(), getUptime()
 	partition := v.clusterMap.GetPartition(key)
 	assignment := cluster.findAssignment(v.clusterMap, partition)
-	route := protocol.Route{Key: key, Partition: partition, Assignment: *assignment, Sender: r, NonVoters: assignment.Joining}
+	route := quorum.Route{Key: key, Partition: partition, Assignment: *assignment, Sender: r, NonVoters: assignment.Joining}
 	r.cluster, r.lane, r.partition, r.joining = cluster, lane, partition, assignment.Joining
 	r.priority = choosePriority(lane, purpose)
 
@@ -82,7 +83,7 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	return route
 }
 
-// Reroute implements protocol.Sender.
+// Reroute implements quorum.Sender.
 func (r *Run) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) (routed protocol.SlotSet) {
 	v := r.cluster.getView()
 	r.joining |= assignment.Joining
@@ -103,7 +104,7 @@ func (r *Run) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) (
 	return routed
 }
 
-// BindSource implements protocol.Sender.
+// BindSource implements quorum.Sender.
 func (r *Run) BindSource(source protocol.Slot, node protocol.NodeID) bool {
 	r.Nodes[source] = r.cluster.GetNode(node)
 	// Its replica state says nothing about the partitions that it still holds.

@@ -6,6 +6,7 @@ import (
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -30,7 +31,7 @@ type Run struct {
 	hold replyHold
 
 	// operation is nil once it has finished.
-	operation protocol.Operation
+	operation quorum.Operation
 	// event is set while mutex is held for one, and nil otherwise.
 	event *event
 	// references counts outstanding calls and the caller.
@@ -95,7 +96,7 @@ type event struct {
 	// callCount calls have been made, the last of them with lastKind and lastTag.
 	callCount int
 	lastKind  protocol.RequestKind
-	lastTag   protocol.Tag
+	lastTag   quorum.Tag
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
@@ -107,10 +108,10 @@ func (e *event) AppendTo(buffer []byte) []byte {
 
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.
-func (r *Run) Execute(operation protocol.Operation) error { return r.ExecuteWithPermit(operation, nil) }
+func (r *Run) Execute(operation quorum.Operation) error { return r.ExecuteWithPermit(operation, nil) }
 
 // ExecuteWithPermit is Execute for an operation whose lands carry the piece of permit, which it finishes. permit may be nil.
-func (r *Run) ExecuteWithPermit(operation protocol.Operation, permit *PiecePermit) error {
+func (r *Run) ExecuteWithPermit(operation quorum.Operation, permit *PiecePermit) error {
 	defer permit.Finish()
 	if r.result == nil {
 		r.result = make(chan struct{}, 1)

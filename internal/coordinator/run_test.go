@@ -12,6 +12,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -24,14 +25,14 @@ type outcome struct {
 
 // recordingOperation sends one request to each of its slots, and ends after as many replies and errors.
 type recordingOperation struct {
-	sender              protocol.Sender
+	sender              quorum.Sender
 	kind                protocol.RequestKind
 	slotCount           int
 	outcomes            []outcome
 	endedCount, doneAt  int
 	finishedAt          int
 	hasExceededDeadline bool
-	timers              []protocol.Timer
+	timers              []quorum.Timer
 }
 
 func (o *recordingOperation) Start() {
@@ -42,16 +43,16 @@ func (o *recordingOperation) Start() {
 	}
 }
 
-func (o *recordingOperation) HandleReply(slot protocol.Slot, _ protocol.Tag, _ *protocol.Reply) {
+func (o *recordingOperation) HandleReply(slot protocol.Slot, _ quorum.Tag, _ *protocol.Reply) {
 	o.outcomes, o.endedCount = append(o.outcomes, outcome{"reply", slot}), o.endedCount+1
 }
 
-func (o *recordingOperation) HandleError(slot protocol.Slot, _ protocol.Tag) {
+func (o *recordingOperation) HandleError(slot protocol.Slot, _ quorum.Tag) {
 	o.outcomes, o.endedCount = append(o.outcomes, outcome{"error", slot}), o.endedCount+1
 }
 
-func (o *recordingOperation) HandleTimer(timer protocol.Timer) {
-	o.outcomes, o.hasExceededDeadline = append(o.outcomes, outcome{kind: "timer"}), timer == protocol.TimerDeadline
+func (o *recordingOperation) HandleTimer(timer quorum.Timer) {
+	o.outcomes, o.hasExceededDeadline = append(o.outcomes, outcome{kind: "timer"}), timer == quorum.TimerDeadline
 	o.timers = append(o.timers, timer)
 }
 
@@ -156,9 +157,9 @@ func listReplies(count protocol.Slot) (replies []outcome) {
 }
 
 func TestPausePostponesReplyTimeout(t *testing.T) {
-	for lateness, expected := range map[time.Duration][]protocol.Timer{
-		time.Second:      {protocol.TimerReplyTimeout, protocol.TimerHedge},
-		30 * time.Minute: {protocol.TimerHedge},
+	for lateness, expected := range map[time.Duration][]quorum.Timer{
+		time.Second:      {quorum.TimerReplyTimeout, quorum.TimerHedge},
+		30 * time.Minute: {quorum.TimerHedge},
 	} {
 		f := newFixture(t, 0)
 		f.startOperation(protocol.RequestRead, 1, 1, 1)
@@ -189,7 +190,7 @@ func TestReplyTimeoutFiresTwice(t *testing.T) {
 	f.deliverReplies(0, 1)
 	<-f.executed
 	require.Equal(t, f.run.schedule.deadline, f.run.schedule.replyTimeout)
-	require.Equal(t, []protocol.Timer{protocol.TimerReplyTimeout, protocol.TimerReplyTimeout}, f.operation.timers)
+	require.Equal(t, []quorum.Timer{quorum.TimerReplyTimeout, quorum.TimerReplyTimeout}, f.operation.timers)
 }
 
 func TestOperationSendsNoChangeAfterASuspension(t *testing.T) {

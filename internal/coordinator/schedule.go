@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // schedule holds the local times of the timer events.
@@ -36,7 +36,7 @@ func (s *schedule) getNextEvent() time.Duration {
 	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline), cmp.Or(s.landingEnd, s.deadline))
 }
 
-// WakeAfter implements protocol.Sender.
+// WakeAfter implements quorum.Sender.
 func (r *Run) WakeAfter(delay time.Duration) { r.schedule.wake = r.now + delay }
 
 // adjustTimer ends every event.
@@ -129,13 +129,13 @@ func (r *Run) handleTimer() {
 	switch {
 	case r.operation == nil:
 	case isExpired:
-		r.operation.HandleTimer(protocol.TimerDeadline)
+		r.operation.HandleTimer(quorum.TimerDeadline)
 	case r.now >= s.replyTimeout:
 		s.replyTimeout, s.hasTimedOut = r.cluster.config.Timing.RepeatReplyTimeout(r.now, s.deadline), true
-		r.operation.HandleTimer(protocol.TimerReplyTimeout)
+		r.operation.HandleTimer(quorum.TimerReplyTimeout)
 	case s.wake != 0 && r.now >= s.wake:
 		s.wake = 0
-		r.operation.HandleTimer(protocol.TimerWake)
+		r.operation.HandleTimer(quorum.TimerWake)
 	case r.now >= s.hedge:
 		r.handleHedgeTimer()
 	}
@@ -158,7 +158,7 @@ func (r *Run) handleHedgeTimer() {
 	}
 	// This mark comes after the budget, because each read that avoids a whole copy reads ten disks.
 	r.markStragglers(classFetch, r.answered.getReads(), conditionSlowReads)
-	r.operation.HandleTimer(protocol.TimerHedge)
+	r.operation.HandleTimer(quorum.TimerHedge)
 	if !s.hasTimedOut && !r.operation.IsDone() && r.awaitsOnlySilentServers() {
 		s.replyTimeout = r.now
 	}

@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 func TestPieceInTransitPostponesAllButTheFirstReplyTimeoutAfterADeadlineWasSent(t *testing.T) {
-	for kind, expectedTimers := range map[protocol.RequestKind][]protocol.Timer{
+	for kind, expectedTimers := range map[protocol.RequestKind][]quorum.Timer{
 		protocol.RequestRead:   nil,
-		protocol.RequestCommit: {protocol.TimerReplyTimeout},
+		protocol.RequestCommit: {quorum.TimerReplyTimeout},
 	} {
 		f := newFixture(t, 0)
 		f.startOperation(protocol.RequestRead, 1, 1, 1)

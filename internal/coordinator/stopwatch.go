@@ -3,11 +3,11 @@ package coordinator
 import (
 	"time"
 
-	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
-// StartStopwatch returns a protocol.Stopwatch on the clock of the deadlines.
-func (c *Cluster) StartStopwatch() protocol.Stopwatch {
+// StartStopwatch returns a change.Stopwatch on the clock of the deadlines.
+func (c *Cluster) StartStopwatch() change.Stopwatch {
 	started := getUptime()
 	return func() (time.Duration, bool) {
 		return getUptime() - started, int64(started+c.config.Timing.Deadline) <= c.lastExpiredDeadline.Load()

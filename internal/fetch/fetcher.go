@@ -25,7 +25,7 @@ const (
 // nothing about a fragment, so that a retry may succeed.
 var ErrSourceUnavailable = errors.New("a source is unavailable")
 
-// Transport reaches the sources, which are numbered like those of a protocol.Read. The receiver of
+// Transport reaches the sources, which are numbered like those of a read.Read. The receiver of
 // a call that was sent gets exactly one outcome, on another goroutine.
 type Transport interface {
 	CallOpen(source protocol.Slot, message rpc.Bytes, receiver rpc.Receiver, token uint32) (isSent bool)

@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // Every error of a Store matches one of these with errors.Is, or comes from a callback or a
@@ -36,7 +37,7 @@ var (
 )
 
 // UnsettledError is the cause of an ErrUnavailable of a conditional change that an earlier, unfinished change blocks.
-type UnsettledError = protocol.UnsettledError
+type UnsettledError = change.UnsettledError
 
 // Client is the requester of a change. It may be nil.
 type Client = protocol.Client
@@ -175,12 +176,12 @@ type ComposeRequest struct {
 
 // GetRecordTags returns the tags that the object at a ComposeRequest.RecordKey was written with.
 func GetRecordTags(record Info) string {
-	_, tags := protocol.SplitOutcome(record.Tags)
+	_, tags := change.SplitOutcome(record.Tags)
 	return tags
 }
 
 // MetadataRequest replaces the headers of the current version of Key. The other fields have the
-// meaning that they have in protocol.SelfCopy.
+// meaning that they have in change.SelfCopy.
 type MetadataRequest struct {
 	Key    string
 	Client Client

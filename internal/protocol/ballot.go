@@ -79,7 +79,7 @@ func (c *Consensus) Merge(other *Consensus) *Consensus {
 		merged.Guarded = other.Guarded
 	}
 	merged.WriteWatermark = c.WriteWatermark.Max(other.WriteWatermark)
-	merged.Reserved.merge(&other.Reserved)
+	merged.Reserved.Merge(&other.Reserved)
 	if merged == *c {
 		return c
 	}
@@ -133,4 +133,19 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 			reply.Consensus = &Consensus{Promise: c.Promise, Guarded: c.Guarded}
 		}
 	}
+}
+
+func (p *Proposal) IsTagUpdate() bool { return p.State.ID.Version == p.Base.Version }
+
+// IsPendingOn reports whether p is a candidate for the state after base.
+func (p *Proposal) IsPendingOn(base *State) bool {
+	switch {
+	case p.passes(base.ID.Version):
+		return true
+	case p.IsCreate && !mutation.IsDisabled("a tombstone and no record are the same base"):
+		return !base.IsLive() && base.ID.Version.comparePosition(p.State.ID.Version) < 0
+	case p.IsTagUpdate():
+		return base.ID.CompareRegister(&p.Base, RegisterTags) == 0
+	}
+	return base.ID.Version == p.Base.Version
 }

@@ -11,13 +11,13 @@ func TestSuccessorSortsBeforeOtherVersionsWithItsTimestamp(t *testing.T) {
 	base := Version{Timestamp: DataTimestamp{5}, ID: VersionID{0: 1, 15: 9}}
 	concurrent := Version{Timestamp: DataTimestamp{5}, ID: VersionID{0: 1, 6: 1}}
 	for previous, index := base, byte(0); index < 100; index++ {
-		successor := previous.buildSuccessor(VersionID{0: 255 - index})
+		successor := previous.BuildSuccessor(VersionID{0: 255 - index})
 		require.Positive(t, successor.Compare(previous))
 		require.Negative(t, successor.Compare(concurrent))
 		previous = successor
 	}
 	last := Version{Timestamp: DataTimestamp{5}, Rank: math.MaxUint64}
-	require.Positive(t, last.buildSuccessor(VersionID{}).Compare(last))
+	require.Positive(t, last.BuildSuccessor(VersionID{}).Compare(last))
 }
 
 func TestConsensusMergesInAnyOrder(t *testing.T) {

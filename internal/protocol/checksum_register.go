@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // The checksum register and the date are registers that few objects have. Their values follow the headers in State.Values, so that they
@@ -19,12 +21,12 @@ func (id *StateID) hasChecksumRegister() bool {
 	return id.Metadata[RegisterChecksum] != MetadataTimestamp{}
 }
 
-// hasDate ignores the writer, which belongs to getWriteTime.
-func (id *StateID) hasDate() bool { return id.Metadata[RegisterDate].metadataNanos != 0 }
+// HasDate ignores the writer, which belongs to GetWriteTime.
+func (id *StateID) HasDate() bool { return id.Metadata[RegisterDate].metadataNanos != 0 }
 
 // hasValue requires RegisterChecksum or RegisterDate.
 func (id *StateID) hasValue(register Register) bool {
-	return register == RegisterChecksum && id.hasChecksumRegister() || register == RegisterDate && id.hasDate()
+	return register == RegisterChecksum && id.hasChecksumRegister() || register == RegisterDate && id.HasDate()
 }
 
 // SplitValues returns the value of each register. That of a checksum register or a date which the state lacks is empty.
@@ -40,8 +42,8 @@ func (s *State) SplitValues() (values [TimestampCount]string) {
 	return values
 }
 
-// joinValues reverses SplitValues. s.ID must already have the timestamps of values.
-func (s *State) joinValues(values *[TimestampCount]string) {
+// JoinValues reverses SplitValues. s.ID must already have the timestamps of values.
+func (s *State) JoinValues(values *[TimestampCount]string) {
 	s.Values[RegisterHeaders], s.Values[RegisterTags] = values[RegisterHeaders], values[RegisterTags]
 	for _, register := range [...]Register{RegisterChecksum, RegisterDate} {
 		if s.ID.hasValue(register) {
@@ -50,8 +52,8 @@ func (s *State) joinValues(values *[TimestampCount]string) {
 	}
 }
 
-// formatDate returns the value of RegisterDate with timestamp. Since the timestamp is the date, the latest date prevails.
-func formatDate(timestamp MetadataTimestamp) string {
+// FormatDate returns the value of RegisterDate with timestamp. Since the timestamp is the date, the latest date prevails.
+func FormatDate(timestamp MetadataTimestamp) string {
 	return datePrefix + strconv.FormatUint(timestamp.metadataNanos, 10)
 }
 
@@ -62,6 +64,14 @@ func SplitDate(suffix string) (checksumRegister string, date time.Time) {
 	if !hasDate {
 		return suffix, time.Time{}
 	}
-	nanos, _ := strconv.ParseInt(digits, 10, 64) // formatDate has written them.
+	nanos, _ := strconv.ParseInt(digits, 10, 64) // FormatDate has written them.
 	return strings.TrimSuffix(suffix[:index], ChecksumSeparator), time.Unix(0, nanos)
+}
+
+// RetryHeaderTimestamp sorts above the headers of the attempt that has made the claim, and below every update and amendment.
+var RetryHeaderTimestamp = MetadataTimestamp{writer: minAmendmentStep - 1}
+
+// hasRetryDate reports whether the date of id stems from a retry. Unlike that of a self-copy, it does not show that the version is committed.
+func (id *StateID) hasRetryDate() bool {
+	return id.Metadata[RegisterHeaders] == RetryHeaderTimestamp && !mutation.IsDisabled("a fence refuses the date of a retry")
 }

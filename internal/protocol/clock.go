@@ -29,9 +29,9 @@ type Timing struct {
 // DefaultTiming is the production Timing.
 var DefaultTiming = Timing{Deadline: timeout.Deadline, ReclaimAge: timeout.ReclaimAge}
 
-// driftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
-// driftDivisor.
-const driftDivisor = 100
+// DriftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
+// DriftDivisor.
+const DriftDivisor = 100
 
 // GetReplyTimeout returns how long an operation waits for first replies.
 func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
@@ -69,7 +69,7 @@ func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Durat
 
 // GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of
 // every operation that has already begun.
-func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/driftDivisor }
+func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/DriftDivisor }
 
 // GetGracePeriod returns how long a server keeps a retired fragment readable.
 func (t Timing) GetGracePeriod() time.Duration {
@@ -107,5 +107,5 @@ func (c *PeerClock) Observe(remote Instant, sentAt, now time.Duration) {
 // Before the first sample it has boot 0, which every server refuses with a reply that is a sample.
 func (c *PeerClock) Translate(deadline time.Duration) Instant {
 	elapsed := deadline - c.local
-	return Instant{c.remote.Boot, c.remote.Uptime + elapsed - elapsed.Abs()/driftDivisor}
+	return Instant{c.remote.Boot, c.remote.Uptime + elapsed - elapsed.Abs()/DriftDivisor}
 }

@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"github.com/cespare/xxhash/v2"
-
-	"ecstore/internal/base/mutation"
-)
+import "github.com/cespare/xxhash/v2"
 
 // A whole copy is the concatenation of the 10 data fragments of a small version. The key's copy slot stores
 // it instead of its home fragment, which it contains. Every report lists that one fragment, so the
@@ -55,64 +51,4 @@ func (r *Reply) AddFragment(fetch *Fetch, f *Fragment, stored []byte) {
 // LacksCopy returns Reply.LacksCopy for the copy slot home, if it has the space.
 func (k *KeyState) LacksCopy(home Slot, version VersionID) bool {
 	return k.IsSettled() && k.State.Marker.AllowsCopy() && k.GetHeld(version).Contains(home) && !k.Fragments[0].HasCopy
-}
-
-// copyRecord is what a Read knows about the whole copy.
-type copyRecord struct {
-	slot Slot
-	// isExpected is ReadOptions.ExpectsCopy until a reply contradicts it.
-	isExpected bool
-	// wasReceived says that a reply had a copy, and lacking is the version of a reply with LacksCopy.
-	wasReceived bool
-	lacking     VersionID
-}
-
-// HasReceivedCopy reports whether a reply had a whole copy of any version.
-func (r *Read) HasReceivedCopy() bool { return r.wholeCopy.wasReceived }
-
-// BuildCopyLand returns a one-way request that restores the copy of the result of a successful Read, or nil.
-// The caller adds the bytes and sends it to the slot Fragment.Index. It has the effect of a duplicate of
-// the writer's land, and counts as a request of the Read.
-func (r *Read) BuildCopyLand() *Request {
-	version := r.result.ID.Version.ID
-	if !r.result.IsLive() || r.wholeCopy.lacking != version || r.sources.getBudget() == 0 || mutation.IsDisabled("a read restores a whole copy") {
-		return nil
-	}
-	r.sources.requestCount++
-	return &Request{
-		Kind: RequestLand, Partition: r.Partition, Epoch: r.Assignment.Epoch, Key: r.Key,
-		Fragment: Upload{Version: version, Index: r.wholeCopy.slot, HasCopy: true},
-	}
-}
-
-// recordCopy follows receiveFragments for a reply of the copy slot.
-func (r *Read) recordCopy(c *candidate, reply *Reply) {
-	w := &r.wholeCopy
-	w.wasReceived = w.wasReceived || len(reply.Fragments) >= DataFragmentCount
-	w.isExpected = w.isExpected && c.received.Count() >= DataFragmentCount
-	if reply.LacksCopy {
-		w.lacking = reply.FragmentVersion
-	}
-}
-
-// reliesOnCopy reports whether only the copy slot is asked for bytes. That ends at the first hedge.
-func (r *Read) reliesOnCopy() bool {
-	s := &r.sources
-	prompt := (s.byState[sourceUnasked] | s.byState[sourcePending] | s.byState[sourceReady]) &^ r.Slow
-	if mutation.IsDisabled("a read does not wait for a lagging copy slot") {
-		return r.wholeCopy.isExpected
-	}
-	return r.wholeCopy.isExpected && !r.hasHedged && prompt.Contains(r.wholeCopy.slot) && r.maySpeculate()
-}
-
-// planCopyFetch returns the one request that can complete a committed target, or none if that is outstanding.
-func (r *Read) planCopyFetch(targets []target) (_ requestBatch, isPlanned bool) {
-	s, slot := &r.sources, r.wholeCopy.slot
-	switch {
-	case len(targets) == 0 || !targets[0].isCommitted || targets[0].delivered.Contains(slot) || !r.reliesOnCopy():
-		return requestBatch{}, false
-	case s.getOutstanding().Contains(slot):
-		return requestBatch{}, true
-	}
-	return r.buildBatch(&targets[0], 1<<slot), s.getSpareBudget() > 0 && targets[0].requested == 0
 }

@@ -34,13 +34,13 @@ func (k DigestKey) ComputeDigest(key string, id *StateID) uint64 {
 	if checksumRegister := id.Metadata[RegisterChecksum]; id.hasChecksumRegister() {
 		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, checksumRegister.metadataNanos), checksumRegister.writer)
 	}
-	if id.hasDate() {
+	if id.HasDate() {
 		input = binary.LittleEndian.AppendUint64(input, id.Metadata[RegisterDate].metadataNanos)
 	}
 	if writer := id.Metadata[RegisterDate].writer; writer != 0 {
 		input = binary.LittleEndian.AppendUint64(input, writer)
 	}
-	if storedNanos := id.getStoredNanos(); storedNanos != 0 {
+	if storedNanos := id.GetStoredNanos(); storedNanos != 0 {
 		// The odd length tells the stored time from the other optional words.
 		input = append(binary.LittleEndian.AppendUint64(input, storedNanos), 0)
 	}
@@ -55,7 +55,7 @@ func (k *KeyState) IsSettled() bool {
 		len(k.Fragments) == 1 && k.isDurable(&k.Fragments[0]) && !k.Fragments[0].IsDamaged
 }
 
-func (d *Digest) matches(key string, id *StateID) bool {
+func (d *Digest) Matches(key string, id *StateID) bool {
 	return !id.Version.IsZero() && d.Key.ComputeDigest(key, id) == d.Sum
 }
 
@@ -69,7 +69,7 @@ func (r *Request) MayUseDigest() bool {
 // the digest d and holds the fragment index. It returns false, and changes nothing, if the reply needs the record.
 func (d *Digest) Report(request *Request, index Slot, reply *Reply) bool {
 	switch {
-	case d.matches(request.Key, &request.Known):
+	case d.Matches(request.Key, &request.Known):
 		reply.State.ID, reply.Confirmed = request.Known, request.Known
 	case request.AllowsDigest && request.Fetch.Mode == FetchNothing && reply.ReplicaState == ReplicaVoter && reply.Epoch == request.Epoch && reply.Assignment == nil:
 		// A Read ignores the assignment of a reply with a digest.

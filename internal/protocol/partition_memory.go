@@ -9,9 +9,9 @@ import (
 	"ecstore/internal/base/timeout"
 )
 
-// maxOperationAge bounds the real duration of an operation, suspensions of its coordinator included. The reclaim
+// MaxOperationAge bounds the real duration of an operation, suspensions of its coordinator included. The reclaim
 // of tombstones already relies on that bound. It lets a registration expire, so that replies in the steady state have none.
-const maxOperationAge = timeout.ReclaimAge
+const MaxOperationAge = timeout.ReclaimAge
 
 // MaxRegistrations bounds the registrations in one reply.
 const MaxRegistrations = SlotCount
@@ -77,7 +77,7 @@ func (m *PartitionMemory) GetRegistrations(uptime time.Duration) []Registration 
 	if current == nil {
 		return nil
 	}
-	if slices.ContainsFunc(*current, func(r Registration) bool { return uptime-r.ProbedAt < maxOperationAge }) {
+	if slices.ContainsFunc(*current, func(r Registration) bool { return uptime-r.ProbedAt < MaxOperationAge }) {
 		return *current
 	}
 	m.registrations.CompareAndSwap(current, nil)

@@ -32,7 +32,7 @@ func TestRepliesInTheSteadyStateHaveNoRegistration(t *testing.T) {
 	require.Equal(t, 1, countRegistrations(RequestRead, StateID{}, time.Minute))
 	require.Zero(t, countRegistrations(RequestRead, id, time.Minute))
 	require.Zero(t, countRegistrations(RequestLand, StateID{}, time.Minute))
-	require.Zero(t, countRegistrations(RequestCommit, StateID{}, time.Second+maxOperationAge))
+	require.Zero(t, countRegistrations(RequestCommit, StateID{}, time.Second+MaxOperationAge))
 }
 
 func TestWithdrawalEndsWithTheNextEpoch(t *testing.T) {

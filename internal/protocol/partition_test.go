@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -43,4 +44,26 @@ func TestAdoptSetsTheReplicaState(t *testing.T) {
 	require.Same(t, joined, joined.Adopt(self, &voter.Assignment), "a slot must not become joining again within an epoch")
 	require.True(t, NewFirstPartition(self, assign(1, 2, 0)).IsVoter())
 	require.False(t, NewFirstPartition(self, assign(2, 2, 1<<2)).IsVoter())
+}
+
+func TestAdmit(t *testing.T) {
+	now := Instant{Boot: 7, Uptime: time.Minute}
+	holder := &Partition{Assignment: Assignment{Epoch: 2}, IsHolder: true}
+	for name, test := range map[string]struct {
+		partition *Partition
+		request   Request
+		expected  Status
+	}{
+		"unknown partition":           {nil, Request{Kind: RequestRead, Epoch: 2}, StatusNotHolder},
+		"read of a former holder":     {&Partition{}, Request{Kind: RequestRead, Epoch: 2}, StatusOK},
+		"land on a former holder":     {&Partition{}, Request{Kind: RequestLand, Epoch: 2}, StatusNotHolder},
+		"read of an older epoch":      {holder, Request{Kind: RequestRead, Epoch: 1}, StatusOK},
+		"land of an older epoch":      {holder, Request{Kind: RequestLand, Epoch: 1}, StatusStaleEpoch},
+		"commit of an older epoch":    {holder, Request{Kind: RequestCommit, Epoch: 1, Deadline: now}, StatusStaleEpoch},
+		"commit at its deadline":      {holder, Request{Kind: RequestCommit, Epoch: 2, Deadline: now}, StatusOK},
+		"commit after its deadline":   {holder, Request{Kind: RequestCommit, Epoch: 2, Deadline: Instant{7, time.Minute - 1}}, StatusExpired},
+		"confirm for an earlier boot": {holder, Request{Kind: RequestConfirm, Epoch: 2, Deadline: Instant{6, time.Hour}}, StatusExpired},
+	} {
+		require.Equal(t, test.expected, test.partition.Admit(&test.request, now), name)
+	}
 }

@@ -39,7 +39,7 @@ func (k *KeyState) Report(request *Request, reply *Reply) {
 	if k.State.Marker == nil && reply.markerWatermark != nil {
 		reply.MarkerWatermark = *reply.markerWatermark
 	}
-	reply.State.replaceKnown(&request.Known, &State{})
+	reply.State.ReplaceKnown(&request.Known, &State{})
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
 		if f := &k.Fragments[i]; (!k.isDurable(f) || !reply.Held.Contains(f.Index)) && (k.isDurable(f) || !reply.unlisted.Contains(f)) &&
 			!(len(reply.Inventory) == 8 && mutation.IsDisabled("the inventory lists many fragments")) {

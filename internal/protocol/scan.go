@@ -129,3 +129,24 @@ type Record struct {
 // GetRecoveryInterval returns how often a server with a backlog looks at it, and samples its
 // change feed.
 func (t Timing) GetRecoveryInterval() time.Duration { return t.Deadline / 5 }
+
+// FindStored returns the indexes of version that the server has, damaged ones included.
+func (e *ScanEntry) FindStored(version VersionID) (indexes SlotSet) {
+	if e.State.ID.Version.ID == version {
+		indexes = e.Held
+	}
+	for _, entry := range e.Inventory {
+		if entry.Version == version {
+			indexes.Add(entry.Index)
+		}
+	}
+	return indexes
+}
+
+// FindListed is FindStored without the fragments that the entry shows to be damaged.
+func (e *ScanEntry) FindListed(version VersionID) SlotSet {
+	if e.State.ID.Version.ID == version {
+		return e.Held
+	}
+	return e.FindStored(version)
+}

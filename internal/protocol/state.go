@@ -21,18 +21,18 @@ type Version struct {
 	Rank uint64
 }
 
-func (id VersionID) getPrefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
+func (id VersionID) GetPrefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
 
-func (v Version) getRank() uint64 { return cmp.Or(v.Rank, v.ID.getPrefix()) }
+func (v Version) getRank() uint64 { return cmp.Or(v.Rank, v.ID.GetPrefix()) }
 
 // comparePosition is Compare without the tie between two candidates for the successor of one version.
 func (v Version) comparePosition(other Version) int {
 	return cmp.Or(v.Timestamp.Compare(other.Timestamp), cmp.Compare(v.getRank(), other.getRank()))
 }
 
-// buildSuccessor returns the version id at the position directly after v. Another version sorts between the two
+// BuildSuccessor returns the version id at the position directly after v. Another version sorts between the two
 // only if it has their timestamp, and 64 random bits of its ID equal one of their ranks.
-func (v Version) buildSuccessor(id VersionID) Version {
+func (v Version) BuildSuccessor(id VersionID) Version {
 	if rank := v.getRank() + 1; rank != 0 {
 		return Version{v.Timestamp, id, rank}
 	}
@@ -72,8 +72,8 @@ type StateID struct {
 	Metadata [TimestampCount]MetadataTimestamp
 }
 
-// compareRegister totally orders IDs by version, then by one register.
-func (id *StateID) compareRegister(other *StateID, register Register) int {
+// CompareRegister totally orders IDs by version, then by one register.
+func (id *StateID) CompareRegister(other *StateID, register Register) int {
 	if order := id.Version.Compare(other.Version); order != 0 {
 		return order
 	}
@@ -113,9 +113,9 @@ func (id *StateID) Merge(other *StateID) bool {
 	return true
 }
 
-// allowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
-func (id *StateID) allowsDeltaCommit() bool {
-	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasChecksumRegister() && !id.hasDate()
+// AllowsDeltaCommit reports whether a server that has the version lacks nothing of the state but its tags.
+func (id *StateID) AllowsDeltaCommit() bool {
+	return id.Metadata[RegisterHeaders] == MetadataTimestamp{} && !id.hasChecksumRegister() && !id.HasDate()
 }
 
 // Holder is one entry of a marker's slot list.
@@ -168,7 +168,7 @@ func (s *State) IsLive() bool { return s.Marker != nil && !s.Marker.Deleted }
 // IsCommittable reports whether a Commit may carry s: a whole state, or a delta, which has no
 // marker and changes only the tags of a server that has its version.
 func (s *State) IsCommittable() bool {
-	return !s.ID.Version.IsZero() && (s.Marker != nil || s.ID.allowsDeltaCommit())
+	return !s.ID.Version.IsZero() && (s.Marker != nil || s.ID.AllowsDeltaCommit())
 }
 
 // Merge raises s to the least state that covers both, and reports whether s changed. It is
@@ -187,13 +187,13 @@ func (s *State) Merge(other *State) bool {
 			values[register] = value
 		}
 	}
-	s.joinValues(&values)
+	s.JoinValues(&values)
 	return true
 }
 
-// replaceKnown overwrites the marker and the values that s shares with known by those of source.
+// ReplaceKnown overwrites the marker and the values that s shares with known by those of source.
 // With an empty source it omits them from a reply, and with known itself it restores them.
-func (s *State) replaceKnown(known *StateID, source *State) {
+func (s *State) ReplaceKnown(known *StateID, source *State) {
 	if s.ID.Version != known.Version {
 		return
 	}
@@ -205,3 +205,6 @@ func (s *State) replaceKnown(known *StateID, source *State) {
 		s.Values[RegisterTags] = source.Values[RegisterTags]
 	}
 }
+
+// HasSameSuffix reports whether attempts that publish the same object have generated both IDs.
+func (id VersionID) HasSameSuffix(other VersionID) bool { return [8]byte(id[8:]) == [8]byte(other[8:]) }

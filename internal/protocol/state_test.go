@@ -24,9 +24,9 @@ var stateGenerator = rapid.Custom(func(t *rapid.T) State {
 			values[register] = fmt.Sprint(index, register, state.ID.Metadata[register])
 		}
 	}
-	values[RegisterDate] = formatDate(state.ID.Metadata[RegisterDate])
+	values[RegisterDate] = FormatDate(state.ID.Metadata[RegisterDate])
 	values[RegisterHeaders] += ChecksumSeparator // Headers may contain it.
-	state.joinValues(&values)
+	state.JoinValues(&values)
 	return state
 })
 
@@ -67,7 +67,7 @@ func TestOmittedKnownPartsAreRestored(t *testing.T) {
 		var reply Reply
 		(&KeyState{State: stored}).Report(&Request{Describe: true, Known: known.ID}, &reply)
 		require.Equal(t, stored.ID.Version == known.ID.Version, reply.State.Marker == nil)
-		reply.State.replaceKnown(&known.ID, &known)
+		reply.State.ReplaceKnown(&known.ID, &known)
 		require.Equal(t, stored, reply.State)
 	})
 }

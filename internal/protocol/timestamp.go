@@ -30,8 +30,8 @@ func (t DataTimestamp) Max(other DataTimestamp) DataTimestamp {
 	return DataTimestamp{max(t.dataNanos, other.dataNanos)}
 }
 
-// advance returns a timestamp above t, and not below the wall clock.
-func (t DataTimestamp) advance(wallNanos uint64) DataTimestamp {
+// Advance returns a timestamp above t, and not below the wall clock.
+func (t DataTimestamp) Advance(wallNanos uint64) DataTimestamp {
 	if mutation.IsDisabled("a timestamp exceeds all that were reported") {
 		return DataTimestamp{wallNanos}
 	}
@@ -74,16 +74,16 @@ func (t MetadataTimestamp) Compare(other MetadataTimestamp) int {
 	return cmp.Compare(t.writer, other.writer)
 }
 
-// advance returns a timestamp above t, and not below the wall clock.
-func (t MetadataTimestamp) advance(wallNanos, writer uint64) MetadataTimestamp {
+// Advance returns a timestamp above t, and not below the wall clock.
+func (t MetadataTimestamp) Advance(wallNanos, writer uint64) MetadataTimestamp {
 	return MetadataTimestamp{max(t.metadataNanos+1, wallNanos), writer & math.MaxInt64}
 }
 
 // minAmendmentStep exceeds the writer of every timestamp that a Write gives its headers.
 const minAmendmentStep = 1 << 16
 
-// amend returns a timestamp above t and below every result of t.advance, whose writer leaves room for
+// Amend returns a timestamp above t and below every result of t.advance, whose writer leaves room for
 // it. Amendments of t to different values must differ in offset.
-func (t MetadataTimestamp) amend(offset uint32) MetadataTimestamp {
+func (t MetadataTimestamp) Amend(offset uint32) MetadataTimestamp {
 	return MetadataTimestamp{t.metadataNanos, t.writer + minAmendmentStep + uint64(offset)}
 }

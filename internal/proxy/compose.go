@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/rpc"
 )
 
@@ -52,7 +53,7 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 	if err != nil {
 		return err
 	}
-	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Condition: condition}
+	completion := change.Completion{UploadRecord: p.newUploadRecord(request.Key, request.Client, func() {}), Joiner: joiner, Condition: condition}
 	completion.GetDate = convertGetDate(request.GetDate)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
 	completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
@@ -61,20 +62,20 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 
 // CancelCompose implements object.Store.
 func (p *Proxy) CancelCompose(recordKey string, client object.Client) error {
-	return p.changeRecord(recordKey, client, (*protocol.UploadRecord).DecideAbort)
+	return p.changeRecord(recordKey, client, (*change.UploadRecord).DecideAbort)
 }
 
 // ResolveCompose implements object.Store.
 func (p *Proxy) ResolveCompose(recordKey string) error {
-	return p.changeRecord(recordKey, nil, (*protocol.UploadRecord).ResolveInterruptedClaim)
+	return p.changeRecord(recordKey, nil, (*change.UploadRecord).ResolveInterruptedClaim)
 }
 
 // ConfirmCompose implements object.Store.
 func (p *Proxy) ConfirmCompose(recordKey string) error {
-	return p.changeRecord(recordKey, nil, (*protocol.UploadRecord).ConfirmPublication)
+	return p.changeRecord(recordKey, nil, (*change.UploadRecord).ConfirmPublication)
 }
 
-func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*protocol.UploadRecord) error) error {
+func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*change.UploadRecord) error) error {
 	permit, err := p.admitWrite(recordKey)
 	if err != nil {
 		return err
@@ -87,11 +88,11 @@ func (p *Proxy) changeRecord(recordKey string, client object.Client, change func
 }
 
 // newUploadRecord returns a record without its RecordKey. beforeSleep is called whenever the request waits for another.
-func (p *Proxy) newUploadRecord(key string, client object.Client, beforeSleep func()) protocol.UploadRecord {
-	return protocol.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key}
+func (p *Proxy) newUploadRecord(key string, client object.Client, beforeSleep func()) change.UploadRecord {
+	return change.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key}
 }
 
-// timedExecutor implements protocol.TimedExecutor.
+// timedExecutor implements change.TimedExecutor.
 type timedExecutor struct {
 	executor
 	beforeSleep func()
@@ -99,7 +100,7 @@ type timedExecutor struct {
 
 func (e timedExecutor) GetTiming() protocol.Timing { return e.proxy.cluster.GetTiming() }
 
-func (e timedExecutor) StartStopwatch() protocol.Stopwatch { return e.proxy.cluster.StartStopwatch() }
+func (e timedExecutor) StartStopwatch() change.Stopwatch { return e.proxy.cluster.StartStopwatch() }
 
 func (e timedExecutor) Sleep(duration time.Duration) {
 	e.beforeSleep()
@@ -116,7 +117,7 @@ func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *obje
 	return marker, err
 }
 
-// partJoiner implements protocol.PartJoiner.
+// partJoiner implements change.PartJoiner.
 type partJoiner struct {
 	proxy      *Proxy
 	request    *object.ComposeRequest
@@ -169,7 +170,7 @@ func joinMarkers(parts []*protocol.Marker) (joined *protocol.Marker, isLinkable 
 	return joined, isLinkable
 }
 
-func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
+func (j *partJoiner) LinkParts(options change.WriteOptions) error {
 	if !j.isLinkable || !j.sources.fitsMessage() {
 		return protocol.ErrNotLanded
 	}
@@ -177,10 +178,10 @@ func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
 	options.Marker, options.DateHeaders, options.Origin = new(*j.marker), request.DateHeaders, p.getOrigin(request.Client)
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	run := &coordinator.Run{Attacher: j.sources}
-	return run.Execute(protocol.NewWrite(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options))
+	return run.Execute(change.NewWrite(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options))
 }
 
-func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
+func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(change.WriteOptions) (change.WriteOptions, error)) error {
 	p, request := j.proxy, j.request
 	reader, writer := io.Pipe()
 	defer reader.Close()
@@ -199,7 +200,7 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(
 			}
 			return request.Attributes, nil
 		},
-	}, protocol.WriteOptions{Version: version, Marker: new(*j.marker)}, completeOptions)
+	}, change.WriteOptions{Version: version, Marker: new(*j.marker)}, completeOptions)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/virtualtime"
 )
@@ -101,11 +102,11 @@ func testLinkOfADamagedPartKeepsTheCopy(t *testing.T) {
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
 	version, holder := generateVersionID(), cluster.GetHolder(request.Key, 0)
-	require.NoError(t, joiner.CopyParts(version, func(options protocol.WriteOptions) (protocol.WriteOptions, error) {
+	require.NoError(t, joiner.CopyParts(version, func(options change.WriteOptions) (change.WriteOptions, error) {
 		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[:32]))
 		return options, nil
 	}))
-	require.NoError(t, joiner.LinkParts(protocol.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
+	require.NoError(t, joiner.LinkParts(change.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
 	state, err := holder.GetStore().GetState(request.Key)
 	require.NoError(t, err)
 	home := slices.IndexFunc(state.Fragments, func(f protocol.Fragment) bool { return f.Index == 0 })
@@ -123,7 +124,7 @@ func testCopiedPartsHaveTheFragmentsOfLinkedOnes(t *testing.T) {
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
 	version := generateVersionID()
-	require.NoError(t, joiner.LinkParts(protocol.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
+	require.NoError(t, joiner.LinkParts(change.WriteOptions{Version: version, NeedsAllSlots: true, LandOnly: true}))
 	for _, node := range cluster.Nodes[:2] {
 		node.Stop()
 	}
@@ -147,6 +148,6 @@ func testLinkRequestAboveTheMessageLimitMarksNoServerDown(t *testing.T) {
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
 	joiner.sources = slices.Repeat(sourceList{{Key: strings.Repeat("k", 1024)}}, 10000)
-	require.ErrorIs(t, joiner.LinkParts(protocol.WriteOptions{Version: generateVersionID(), NeedsAllSlots: true, LandOnly: true}), protocol.ErrNotLanded)
+	require.ErrorIs(t, joiner.LinkParts(change.WriteOptions{Version: generateVersionID(), NeedsAllSlots: true, LandOnly: true}), protocol.ErrNotLanded)
 	require.False(t, p.cluster.IsUnresponsive(request.Key))
 }

@@ -6,14 +6,15 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // convertCondition returns nil for nil.
-func convertCondition(condition *object.Condition) *protocol.Condition {
+func convertCondition(condition *object.Condition) *change.Condition {
 	if condition == nil {
 		return nil
 	}
-	converted := &protocol.Condition{DependsOnMetadata: condition.DependsOnTags, Check: func(current *protocol.State, _ uint64) error {
+	converted := &change.Condition{DependsOnMetadata: condition.DependsOnTags, Check: func(current *protocol.State, _ uint64) error {
 		if !current.IsLive() {
 			return condition.Check(nil)
 		}

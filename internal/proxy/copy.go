@@ -12,7 +12,7 @@ import (
 // maxCopyMissRate is near the break-even: relying on a copy takes 5 requests instead of 10, or 14 if there is none.
 const maxCopyMissRate = 0.5
 
-// copyPolicy decides protocol.ReadOptions.ExpectsCopy. A read accepts a copy either way, so the rate recovers.
+// copyPolicy decides read.Options.ExpectsCopy. A read accepts a copy either way, so the rate recovers.
 type copyPolicy struct{ missRate sampledMean }
 
 // getCopyPolicy separates the reads of ranges, which are mostly of large objects, from those of tiles.

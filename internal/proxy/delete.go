@@ -3,7 +3,7 @@ package proxy
 import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
-	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/rpc"
 )
 
@@ -14,7 +14,7 @@ func (p *Proxy) Delete(key string, client object.Client) error {
 		return err
 	}
 	defer p.operations.release(permit)
-	run, operation := &coordinator.Run{}, &protocol.Delete{}
+	run, operation := &coordinator.Run{}, &change.Delete{}
 	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getOrigin(client))
 	err = run.Execute(operation)
 	p.cache.remove(key)
@@ -31,8 +31,8 @@ func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.C
 	defer p.operations.release(permit)
 	defer p.conditionalQueue.enter(key)()
 	run := new(coordinator.Run)
-	options := protocol.WriteOptions{Version: generateVersionID(), Origin: p.getOrigin(client), Condition: converted}
-	err = run.Execute(protocol.NewConditionalChange(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), options))
+	options := change.WriteOptions{Version: generateVersionID(), Origin: p.getOrigin(client), Condition: converted}
+	err = run.Execute(change.NewConditionalChange(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), options))
 	if err == nil {
 		p.cache.remove(key)
 	}

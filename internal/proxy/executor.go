@@ -7,7 +7,8 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
-	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 )
 
@@ -17,28 +18,28 @@ func (p *Proxy) GetClusterVersion() format.Version { return p.cluster.GetMap().C
 func (p *Proxy) usesFormat4() bool { return p.GetClusterVersion() >= format.Version4 }
 
 // getOrigin waits for a pending authorization, because an operation may check client at its start.
-func (p *Proxy) getOrigin(client object.Client) protocol.Origin {
+func (p *Proxy) getOrigin(client object.Client) change.Origin {
 	coordinator.AwaitAuthorization(client)
-	return protocol.Origin{UsesFormat4: p.usesFormat4(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
+	return change.Origin{UsesFormat4: p.usesFormat4(), WallNanos: uint64(max(p.now().UnixNano(), 0)), Client: client}
 }
 
 // ReadClock implements object.Store.
 func (p *Proxy) ReadClock(key string) (time.Time, error) {
-	wallNanos, err := protocol.QueryReachedTime(executor{proxy: p}, key)
+	wallNanos, err := change.QueryReachedTime(executor{proxy: p}, key)
 	return time.Unix(0, int64(wallNanos)), classifyError(err)
 }
 
-// executor implements protocol.Executor for one request.
+// executor implements change.Executor for one request.
 type executor struct {
 	proxy  *Proxy
 	client object.Client
 }
 
-func (e executor) Execute(key string, build func(protocol.Route) protocol.Operation) error {
+func (e executor) Execute(key string, build func(quorum.Route) quorum.Operation) error {
 	run := new(coordinator.Run)
 	return run.Execute(build(run.Prepare(e.proxy.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead)))
 }
 
-func (e executor) GetOrigin() protocol.Origin { return e.proxy.getOrigin(e.client) }
+func (e executor) GetOrigin() change.Origin { return e.proxy.getOrigin(e.client) }
 
 func (executor) GenerateNonce() uint64 { return rand.Uint64() }

@@ -10,6 +10,8 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
 )
@@ -31,13 +33,13 @@ type readCall struct {
 
 // budgetedRead is a Read that makes room for another once it has to wait for lagging servers.
 type budgetedRead struct {
-	protocol.Read
+	read.Read
 	cluster *coordinator.Cluster
 	sink    *transfer.Sink
 }
 
-// HandleTimer implements protocol.Operation.
-func (r *budgetedRead) HandleTimer(timer protocol.Timer) {
+// HandleTimer implements quorum.Operation.
+func (r *budgetedRead) HandleTimer(timer quorum.Timer) {
 	if r.cluster.IsLagging(r.Key) {
 		r.sink.MarkOverdue()
 	}
@@ -49,7 +51,7 @@ var readCalls = sync.Pool{New: func() any { return new(readCall) }}
 // Recycle implements coordinator.Recycler.
 func (c *readCall) Recycle() { readCalls.Put(c) }
 
-// NeedsBytes implements protocol.FragmentSink.
+// NeedsBytes implements read.FragmentSink.
 func (c *readCall) NeedsBytes(state protocol.State) bool {
 	return !c.hasCachedBytes(&state) && c.isBodyRequired(&state)
 }
@@ -94,7 +96,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
-	options := protocol.ReadOptions{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
+	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
 	copies := p.getCopyPolicy(request)
 	options.ExpectsCopy = copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version

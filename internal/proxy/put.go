@@ -12,6 +12,8 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
 )
@@ -22,10 +24,10 @@ var errLateLanding = fmt.Errorf("%w: the links to the storage servers are satura
 // writeCall is the pooled state of one write.
 type writeCall struct {
 	run     coordinator.Run
-	write   protocol.Write
+	write   change.Write
 	encoder transfer.Encoder
 	// findLanded is set by a failure that may be for lack of servers. It returns the fragments for Encoder.Rewind.
-	findLanded func() protocol.Placements
+	findLanded func() quorum.Placements
 	// isExecuted says that run has to be released.
 	isExecuted bool
 	// isAccepted says that PutRequest.Finish has accepted the body.
@@ -49,13 +51,13 @@ func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 		marker.Seed = part.UploadSeed
 		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
 	}
-	return p.writeVersion(&request, protocol.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
+	return p.writeVersion(&request, change.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
 // called after request.Finish.
 func (p *Proxy) writeVersion(
-	request *object.PutRequest, options protocol.WriteOptions, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error),
+	request *object.PutRequest, options change.WriteOptions, completeOptions func(change.WriteOptions) (change.WriteOptions, error),
 ) (object.Info, error) {
 	marker := options.Marker
 	budget, body := p.inlineBudget, request.Body
@@ -104,12 +106,12 @@ func (p *Proxy) writeVersion(
 			options.Version = generateVersionID()
 			continue
 		}
-		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == protocol.MaxRewindCount ||
+		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == change.MaxRewindCount ||
 			!call.encoder.HasLeadingPieces() || errors.Is(err, protocol.ErrAbandoned) {
 			return info, classifyError(err)
 		} else if completeOptions != nil {
 			// Several writes share the version of a completion, so its fragments must not be truncated. The parts have the bytes.
-			return info, protocol.ErrCopyInterrupted
+			return info, change.ErrCopyInterrupted
 		} else if !call.encoder.Rewind(call.findLanded(), options.DiscardsOnFailure) {
 			return info, classifyError(err)
 		}
@@ -119,7 +121,7 @@ func (p *Proxy) writeVersion(
 
 // attemptWrite lands the body from its start as options.Version, and commits it.
 func (p *Proxy) attemptWrite(
-	call *writeCall, request *object.PutRequest, options protocol.WriteOptions, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error),
+	call *writeCall, request *object.PutRequest, options change.WriteOptions, completeOptions func(change.WriteOptions) (change.WriteOptions, error),
 ) (object.Info, error) {
 	marker := options.Marker
 	pieceNodes, err := p.receiveBody(call, request, &options)
@@ -176,11 +178,11 @@ type slotNodes = [protocol.SlotCount]*coordinator.Node
 
 // receiveBody reads the whole body, lands all its pieces but the last on pieceNodes, and completes options.
 // No server acknowledges a fragment that can be committed before Finish accepts the body.
-func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options *protocol.WriteOptions) (pieceNodes *slotNodes, err error) {
+func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options *change.WriteOptions) (pieceNodes *slotNodes, err error) {
 	encoder := &call.encoder
 	err = encoder.EncodePiece()
 	if err == nil && encoder.HasMore() {
-		options.Placements = new(protocol.Placements)
+		options.Placements = new(quorum.Placements)
 		if pieceNodes, *options.Placements, err = encoder.LandLeadingPieces(p.cluster, request.Key, options.Version, request.Client); err != nil {
 			call.findLanded = encoder.TruncateFragments
 		}
@@ -195,18 +197,18 @@ func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options
 }
 
 // estimateWriteOverhead returns the bytes that the land, commit and confirm of a write send to one server beside its fragment.
-func estimateWriteOverhead(key string, options *protocol.WriteOptions) int {
+func estimateWriteOverhead(key string, options *change.WriteOptions) int {
 	const messageCount, headerSize = 3, 128
 	return messageCount*(headerSize+len(key)) + len(options.Values[protocol.RegisterHeaders]) + len(options.Values[protocol.RegisterTags])
 }
 
 // executeWrite lands the last piece and commits.
-func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options protocol.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
+func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options change.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
 	lane := p.lanes.chooseLane(options.Marker.Size)
 	run, plainWrite := &call.run, &call.write
 	if call.isExecuted {
 		// Calls of the previous attempt may be outstanding.
-		run, plainWrite = new(coordinator.Run), new(protocol.Write)
+		run, plainWrite = new(coordinator.Run), new(change.Write)
 	} else {
 		run.Recycler = call
 	}
@@ -237,11 +239,11 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
 	options.StoresCopy = options.Marker.AllowsCopy()
 	var write interface {
-		protocol.Change
-		GetInsufficientLanding() protocol.Placements
+		change.Change
+		GetInsufficientLanding() quorum.Placements
 	} = plainWrite
 	if options.Condition != nil {
-		write = protocol.NewConditionalChange(route, options)
+		write = change.NewConditionalChange(route, options)
 	} else {
 		plainWrite.Init(route, options)
 	}

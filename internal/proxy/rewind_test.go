@@ -15,6 +15,8 @@ import (
 	"ecstore/internal/base/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/knownissue"
 	"ecstore/internal/testutil/virtualtime"
@@ -121,7 +123,7 @@ func restartNode(node *storagetest.Node) {
 func requireFourToleratedLosses(t *testing.T, p *Proxy, cluster *storagetest.Cluster, key string) {
 	current, err := p.Get(object.GetRequest{Key: key, MetadataOnly: true})
 	require.NoError(t, err)
-	var placements protocol.Placements
+	var placements quorum.Placements
 	for slot := range protocol.AllSlots.All() {
 		if node := cluster.GetHolder(key, slot); node.Server != nil {
 			state, err := node.GetStore().GetState(key)
@@ -173,7 +175,7 @@ func testCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
 			cluster.GetHolder(request.Key, slot).Stop()
 		}
 	})
-	completion := protocol.Completion{UploadRecord: p.newUploadRecord(request.Key, nil, func() {}), Joiner: faultingJoiner{joiner, stopServers}, Version: generateVersionID()}
+	completion := change.Completion{UploadRecord: p.newUploadRecord(request.Key, nil, func() {}), Joiner: faultingJoiner{joiner, stopServers}, Version: generateVersionID()}
 	completion.RecordKey = request.RecordKey
 	require.NoError(t, completion.Run())
 	requireFourToleratedLosses(t, p, cluster, request.Key)
@@ -186,8 +188,8 @@ type faultingJoiner struct {
 	applyFault func()
 }
 
-func (j faultingJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
-	return j.partJoiner.CopyParts(version, func(options protocol.WriteOptions) (protocol.WriteOptions, error) {
+func (j faultingJoiner) CopyParts(version protocol.VersionID, completeOptions func(change.WriteOptions) (change.WriteOptions, error)) error {
+	return j.partJoiner.CopyParts(version, func(options change.WriteOptions) (change.WriteOptions, error) {
 		j.applyFault()
 		return completeOptions(options)
 	})

@@ -11,7 +11,7 @@ type spareVotePolicy struct {
 	meanRequests sampledMean
 }
 
-// chooseSpareVotes returns protocol.ReadOptions.SpareVotes.
+// chooseSpareVotes returns read.Options.SpareVotes.
 func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum

@@ -8,13 +8,14 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/rpc"
 )
 
 // updateCall is the pooled state of one metadata update.
 type updateCall struct {
 	run    coordinator.Run
-	update protocol.Update
+	update change.Update
 }
 
 var updateCalls = sync.Pool{New: func() any { return new(updateCall) }}
@@ -37,12 +38,12 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	call := updateCalls.Get().(*updateCall)
 	defer call.run.Release()
 	call.run.Recycler = call
-	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), protocol.UpdateOptions{
+	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), change.UpdateOptions{
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
 	})
 	update, err := &call.update, call.run.Execute(&call.update)
 	if errors.Is(err, protocol.ErrGuarded) {
-		update, err = protocol.ResolveGuard(executor{p, client}, key, update)
+		update, err = change.ResolveGuard(executor{p, client}, key, update)
 	}
 	if err != nil {
 		return classifyError(err)
@@ -58,7 +59,7 @@ func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 		return object.Info{}, err
 	}
 	defer p.operations.release(permit)
-	selfCopy := protocol.SelfCopy{
+	selfCopy := change.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, KeepsAge: request.KeepsAge,
 		Tags: request.Tags, ChecksumRegister: request.ChecksumRegister,
 		ComputeHeaders: func(current *protocol.State) (string, error) { return request.ComputeHeaders(buildInfo(current)) },

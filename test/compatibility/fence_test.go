@@ -14,6 +14,8 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -28,22 +30,22 @@ var hiddenServers = formatServerNames(0, protocol.MaxUnavailableSlots)
 
 // partialSender loses the commits to all slots but reached.
 type partialSender struct {
-	protocol.Sender
+	quorum.Sender
 	reached protocol.SlotSet
 }
 
-func (s partialSender) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
+func (s partialSender) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request) bool {
 	return request.Kind == protocol.RequestCommit && !s.reached.Contains(slot) || s.Sender.Send(slot, tag, request)
 }
 
 // observedDelete records the slots that have reported its tombstone.
 type observedDelete struct {
-	protocol.Delete
+	change.Delete
 	version protocol.VersionID
 	holders protocol.SlotSet
 }
 
-func (d *observedDelete) HandleReply(slot protocol.Slot, tag protocol.Tag, reply *protocol.Reply) {
+func (d *observedDelete) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	if reply.State.ID.Version.ID == d.version {
 		d.holders.Add(slot)
 	}
@@ -68,7 +70,7 @@ func (u *upgrade) failDelete(key string) {
 	}
 	route.Sender = sender
 	rand.Read(deletion.version[:])
-	deletion.Init(route, deletion.version, protocol.Origin{WallNanos: uint64(time.Now().UnixNano())})
+	deletion.Init(route, deletion.version, change.Origin{WallNanos: uint64(time.Now().UnixNano())})
 	require.Error(u.t, run.Execute(deletion))
 	require.Equal(u.t, sender.reached, deletion.holders)
 }

@@ -27,6 +27,8 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/proxy"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
@@ -209,11 +211,11 @@ func (h *harness) landUnfinished(key string, body []byte, slots ...int) {
 	encoder.Open(transfer.NewBudget(1<<30, "").GetAccount("", admission.PriorityWrite), erasure.NewPartLayout(rand.Uint64(), 0, int64(len(body))), bytes.NewReader(body))
 	defer encoder.Close()
 	require.NoError(h.t, encoder.EncodePiece())
-	options := protocol.WriteOptions{Version: protocol.VersionID(generateBody(byte(rand.Int()), rand.N(1<<10)+16)), LandOnly: true, Placements: new(protocol.Placements)}
+	options := change.WriteOptions{Version: protocol.VersionID(generateBody(byte(rand.Int()), rand.N(1<<10)+16)), LandOnly: true, Placements: new(quorum.Placements)}
 	for _, slot := range slots {
 		options.Placements[slot].Add(protocol.Slot(slot))
 	}
-	run, write := &coordinator.Run{Attacher: &encoder}, &protocol.Write{}
+	run, write := &coordinator.Run{Attacher: &encoder}, &change.Write{}
 	write.Init(run.Prepare(h.servers, h.bucket.FormatKey(key), rpc.LaneInteractive, coordinator.PurposeWrite), options)
 	if err := run.Execute(write); len(slots) < protocol.DataFragmentCount+2 {
 		require.ErrorIs(h.t, err, protocol.ErrNotLanded)

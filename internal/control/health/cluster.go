@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // Cluster is the redundancy of a cluster after one round of probes. It is immutable.
@@ -20,7 +21,7 @@ type Cluster struct {
 type Partition struct {
 	// Counted holds the slots whose servers work and have joined.
 	Counted protocol.SlotSet
-	// Voters and NonEmptyReplicas are as in protocol.HasCurrentQuorum.
+	// Voters and NonEmptyReplicas are as in quorum.HasCurrentQuorum.
 	Voters           protocol.SlotSet
 	NonEmptyReplicas protocol.SlotSet `json:"Witnesses"`
 	// Writable holds the slots whose acknowledgement a write can get and count.
@@ -177,7 +178,7 @@ func (p *Partition) IsUnavailable() bool {
 
 // HasQuorum reports whether the slots can establish the current state of a key, as catch-up requires too.
 func (p *Partition) HasQuorum() bool {
-	return protocol.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas, true)
+	return quorum.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas, true)
 }
 
 // countMissingFragments estimates from above: it counts every key for a slot that does not vote.

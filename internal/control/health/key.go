@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // KeyReport is what one server has of a key.
@@ -38,12 +39,12 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 				countVote(protocol.Slot(index), max(holder.ReplicaState, holder.Abstention), &voters, &nonEmptyReplicas)
 			}
 		}
-		isCurrent := protocol.HasCurrentQuorum(voters, nonEmptyReplicas, true)
+		isCurrent := quorum.HasCurrentQuorum(voters, nonEmptyReplicas, true)
 		condition.HasQuorum = condition.HasQuorum || isCurrent
 		if version.Compare(confirmed.Version) < 0 {
 			continue
 		}
-		inventory := protocol.KeyInventory{Target: candidate.State}
+		inventory := quorum.KeyInventory{Target: candidate.State}
 		for _, report := range reports {
 			inventory.AddSource(0, report.ScanEntry)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // MayHaveLostObjects reports whether repair has counted unfound objects in the partition, and no server
@@ -72,7 +73,7 @@ func (c *Cluster) FormatAwaitedServers(partition protocol.PartitionID) string {
 // quorum then includes all servers that have kept their disks, so whatever one of them knows stays current.
 func (p *Partition) SelectNewNonEmptyReplicas() (selected protocol.SlotSet) {
 	for slot := range (p.Counted &^ p.NonEmptyReplicas).All() {
-		if !protocol.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas|selected, true) {
+		if !quorum.HasCurrentQuorum(p.Voters, p.NonEmptyReplicas|selected, true) {
 			selected.Add(slot)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 )
 
 // resolveBallots finishes the ballots that have been open for a deadline. A failure leaves its key in the backlog.
@@ -21,11 +23,11 @@ func (r *Recovery) resolveBallots(p *protocol.Partition, records []protocol.Reco
 	if s.peers.reachable.Count() < protocol.CommitQuorum {
 		return
 	}
-	origin := protocol.Origin{UsesFormat4: r.host.GetClusterVersion() >= format.Version4}
+	origin := change.Origin{UsesFormat4: r.host.GetClusterVersion() >= format.Version4}
 	for batch := range slices.Chunk(open, maxConcurrentReads) {
 		now := r.host.Now()
-		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route protocol.Route) protocol.Operation {
-			return protocol.NewResolution(route, protocol.ResolutionOptions{
+		r.host.RunOperations(&p.Assignment, listKeys(batch), func(index int, route quorum.Route) quorum.Operation {
+			return change.NewResolution(route, change.ResolutionOptions{
 				Origin: origin, Nonce: uint64(now.Boot) + uint64(now.Uptime),
 				Promised: batch[index].Consensus.Promise, Expired: batch[index].Consensus.Accepted, MinUptime: getSettleTime(r.timing),
 			})

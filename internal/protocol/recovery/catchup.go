@@ -9,6 +9,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // Catch-up gives a server back every committed state that it has acknowledged and lost. Some source
@@ -96,14 +97,14 @@ func (c *catchUpState) selectSources(p *protocol.Partition) (sources protocol.Sl
 			}
 		}
 	}
-	if protocol.HasCurrentQuorum(voters, 0, false) {
+	if quorum.HasCurrentQuorum(voters, 0, false) {
 		return voters, true
 	}
 	sources = nonEmptyReplicas
 	if p.ReplicaState == protocol.ReplicaStale {
 		nonEmptyReplicas.Add(p.Slot)
 	}
-	return sources, protocol.HasCurrentQuorum(voters, nonEmptyReplicas, c.asked|1<<p.Slot == protocol.AllSlots)
+	return sources, quorum.HasCurrentQuorum(voters, nonEmptyReplicas, c.asked|1<<p.Slot == protocol.AllSlots)
 }
 
 // selectFeedSources keeps the previous choice while that is among sources, because a new one starts over.
@@ -182,7 +183,7 @@ func (r *Recovery) probeSources(p *protocol.Partition) error {
 	return nil
 }
 
-// getRegistrant returns the boot that catch-up registers with every server whose report it relies on; see protocol.BootTracker.
+// getRegistrant returns the boot that catch-up registers with every server whose report it relies on; see quorum.BootTracker.
 func (r *Recovery) getRegistrant() protocol.ServerBoot {
 	if r.host.GetClusterVersion() < format.Version4 {
 		return protocol.ServerBoot{}

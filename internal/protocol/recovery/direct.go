@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // The two inventory queries of repairKeys cost ten times as much as the rebuild of a small fragment. A direct
@@ -20,9 +21,9 @@ func (r *Recovery) mayRebuildDirectly(record *protocol.Record) bool {
 // rebuildDirectly returns the records that still need repairKeys in this pass.
 func (r *Recovery) rebuildDirectly(p *protocol.Partition, records []*protocol.Record) (remaining []*protocol.Record, _ error) {
 	peers := r.repair.peers.ready &^ (1 << p.Slot)
-	var sources []protocol.FragmentSource
+	var sources []quorum.FragmentSource
 	for slot := range peers.All() {
-		sources = append(sources, protocol.FragmentSource{Node: p.Assignment.Nodes[slot], Indexes: 1 << slot})
+		sources = append(sources, quorum.FragmentSource{Node: p.Assignment.Nodes[slot], Indexes: 1 << slot})
 	}
 	var attempted, rebuilt []*protocol.Record
 	for _, record := range records {

@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // Change is a Mutation of one key.
@@ -84,7 +85,7 @@ type Host interface {
 	// If isSufficient is not nil, it returns as soon as that holds for the replies so far.
 	Scan(calls []ScanCall, isSufficient func() bool)
 	// RunOperations runs, for each of keys at once, the Operation that build returns, until all are done.
-	RunOperations(assignment *protocol.Assignment, keys []string, build func(index int, route protocol.Route) protocol.Operation)
+	RunOperations(assignment *protocol.Assignment, keys []string, build func(index int, route quorum.Route) quorum.Operation)
 	// RebuildFragments executes the rebuilds, starting them in order, and sets each Err.
 	RebuildFragments(assignment *protocol.Assignment, rebuilds []Rebuild)
 }
@@ -110,7 +111,7 @@ type Rebuild struct {
 	State protocol.State
 	Index protocol.Slot
 	// Sources holds the only fragments that may be used. Another one in a reply may be a retired copy.
-	Sources []protocol.FragmentSource
+	Sources []quorum.FragmentSource
 	// AssumesSources says that no server has reported Sources. The Host may give up after one attempt, with ErrFewFragments.
 	AssumesSources bool
 	// VerifyOnly stores nothing and ignores Index. It succeeds if every stripe of the version, which

@@ -6,6 +6,7 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // peerSet names servers of one epoch of a partition.
@@ -122,7 +123,7 @@ func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []s
 
 // discardSuspects ignores the markers of the servers that may have lost them and caught up during the query.
 func (s *inventoryQuery) discardSuspects(p *protocol.Partition) {
-	var boots protocol.BootTracker
+	var boots quorum.BootTracker
 	for slot, report := range s.holders {
 		if report != nil {
 			reply := protocol.Reply{Clock: report.clock, ReplicaState: report.replicaState, Registrations: report.registrations, OperationAge: s.duration}
@@ -192,7 +193,7 @@ func (s *inventoryQuery) isSettled(p *protocol.Partition, timing protocol.Timing
 
 // keyInventory is the part of an inventory query that is about one key.
 type keyInventory struct {
-	protocol.KeyInventory
+	quorum.KeyInventory
 	key   string
 	query *inventoryQuery
 }

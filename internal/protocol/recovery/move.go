@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // moveState is the progress of copying a slot from its holder in one epoch.
@@ -47,7 +48,7 @@ func (r *Recovery) copySlot(p *protocol.Partition, slot protocol.Slot) error {
 // copyEntries stores the confirmed entries, each marker after its fragment. Any error but
 // ErrFewFragments fails the page, so that the slot keeps its holder.
 func (r *Recovery) copyEntries(p *protocol.Partition, slot protocol.Slot, entries []protocol.ScanEntry) error {
-	sources := []protocol.FragmentSource{{Node: p.Assignment.Nodes[slot], Indexes: 1 << slot}}
+	sources := []quorum.FragmentSource{{Node: p.Assignment.Nodes[slot], Indexes: 1 << slot}}
 	var rebuilds []Rebuild
 	var changes []Change
 	for i := range entries {

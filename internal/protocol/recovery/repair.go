@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // repairKeys brings the keys of records as close to complete as the reachable slots allow. A server
@@ -107,7 +108,7 @@ func (r *Recovery) forgetAbandoned(p *protocol.Partition, inventories []*keyInve
 func (r *Recovery) verifyTargets(p *protocol.Partition, inventories []*keyInventory) error {
 	// All three are indexed like inventories.
 	intact, rejected := make([]protocol.VersionID, len(inventories)), make([][]protocol.VersionID, len(inventories))
-	sources := make([][]protocol.FragmentSource, len(inventories))
+	sources := make([][]quorum.FragmentSource, len(inventories))
 	var examined []int
 	for {
 		var rebuilds []Rebuild
@@ -218,7 +219,7 @@ func (r *Recovery) selectRebuild(p *protocol.Partition, f *keyInventory) (_ prot
 	if !f.Target.IsLive() || !f.IsTargetVersionCommitted() || !f.GetReplied().Contains(p.Slot) {
 		return 0, false
 	}
-	reachable := protocol.FindIndexes(f.ListSources())
+	reachable := quorum.FindIndexes(f.ListSources())
 	canDecode := reachable.Count() >= protocol.DataFragmentCount
 	if !f.HasHomeFragment(p.Slot) {
 		return p.Slot, f.MayBeReadable(f.key) || reachable.Contains(p.Slot)

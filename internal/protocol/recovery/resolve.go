@@ -5,6 +5,8 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 )
 
 // maxConcurrentReads bounds the reads that one Recovery runs at once.
@@ -37,9 +39,9 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	if mutation.IsDisabled("the reads of catch-up register its boot") {
 		registrant = protocol.ServerBoot{}
 	}
-	reads := make([]protocol.Read, len(keys))
-	r.host.RunOperations(&p.Assignment, keys, func(index int, route protocol.Route) protocol.Operation {
-		reads[index].Init(route, protocol.ReadOptions{SpareVotes: 1, Registrant: registrant})
+	reads := make([]read.Read, len(keys))
+	r.host.RunOperations(&p.Assignment, keys, func(index int, route quorum.Route) quorum.Operation {
+		reads[index].Init(route, read.Options{SpareVotes: 1, Registrant: registrant})
 		return &reads[index]
 	})
 	// A read that fails can take the whole deadline, after which the results of the others may not be stored.
@@ -88,7 +90,7 @@ func (r *Recovery) resolveBatch(p *protocol.Partition, keys []string) (err error
 	return r.resolveKeys(p, repeatedKeys)
 }
 
-func hasFailed(read *protocol.Read) bool { return !read.IsDone() || read.Err() != nil }
+func hasFailed(read *read.Read) bool { return !read.IsDone() || read.Err() != nil }
 
 // appendForget adds the changes that remove the marker of state. To an operation in flight, that is a loss
 // of data like any other, so the server abstains first.

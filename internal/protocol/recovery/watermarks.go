@@ -6,6 +6,7 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // A tombstone is reclaimed only below Watermarks.Reclaim. A timestamp gets there in two rounds: each stores the watermarks
@@ -102,7 +103,7 @@ func (r *Recovery) advanceWatermarks(p *protocol.Partition) error {
 // limitWriteWatermark lowers nextWrite below the claim in record, if that has one. The retry of a completion can then still use the
 // claimed position, and finds every tombstone above it. A claim that a voter lacks is in the backlogs of its holders.
 func (s *watermarkRound) limitWriteWatermark(record *protocol.State) {
-	claimed := protocol.FindClaimedTimestamp(record)
+	claimed := change.FindClaimedTimestamp(record)
 	if !claimed.IsZero() && claimed.Compare(s.nextWrite) <= 0 && !mutation.IsDisabled("the watermarks stay below the claim of an upload") {
 		s.nextWrite = protocol.NewDataTimestamp(claimed.Nanos() - 1)
 	}

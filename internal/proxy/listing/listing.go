@@ -1,5 +1,5 @@
 // Package listing builds the pages of a listing from the ordered indexes of all storage servers.
-// protocol.ListRound decides which keys are present; this package sizes and repeats the rounds.
+// read.ListRound decides which keys are present; this package sizes and repeats the rounds.
 package listing
 
 import (
@@ -17,6 +17,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/read"
 	"ecstore/internal/rpc/wire"
 )
 
@@ -132,7 +133,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 
 // resolveItems returns the entry of each item, or nil if the item is absent. The entries share no memory with items.
 // With an error it returns those before the first item that it cannot resolve.
-func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, items []protocol.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
+func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, items []read.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
 	present := make([]*object.ListEntry, len(items))
 	failures := make([]error, len(items))
 	var reads errgroup.Group

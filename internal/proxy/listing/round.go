@@ -13,6 +13,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/read"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -34,7 +35,7 @@ var errStaleAssignment = errors.New("the round used an outdated assignment")
 
 // round is at most one request to each server that holds a slot of partitions.
 type round struct {
-	*protocol.ListRound
+	*read.ListRound
 	lister      *Lister
 	keys        protocol.KeyRange
 	partitions  []protocol.PartitionID
@@ -81,7 +82,7 @@ func (l *Lister) newRound(keys protocol.KeyRange) *round {
 			r.holdings[id] = append(r.holdings[id], protocol.PartitionEpoch{Partition: partition, Epoch: r.assignments[partition].Epoch})
 		}
 	}
-	r.ListRound = protocol.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
+	r.ListRound = read.NewListRound(keys, r.partitions, r.assignments, clusterMap.GetPartition)
 	r.results = make(chan *result, len(r.holdings))
 	// The disks of a host rarely share a partition, so whole hosts leave more servers spare.
 	hosts := map[string][]protocol.NodeID{}

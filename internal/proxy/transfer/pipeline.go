@@ -7,6 +7,8 @@ import (
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -26,7 +28,7 @@ const (
 type pipeline struct {
 	cluster           *coordinator.Cluster
 	client            protocol.Client
-	route             protocol.Route
+	route             quorum.Route
 	nodes             [protocol.SlotCount]*coordinator.Node
 	request           protocol.Request
 	started           time.Time
@@ -36,11 +38,11 @@ type pipeline struct {
 	// isDraining makes a slot ready only once it has acknowledged every piece.
 	isDraining bool
 	// firstLanded holds the fragments whose first piece was acknowledged at the start, and hasSentPiece says that another has followed.
-	firstLanded  protocol.Placements
+	firstLanded  quorum.Placements
 	hasSentPiece bool
 
 	mutex        sync.Mutex
-	placements   protocol.Placements
+	placements   quorum.Placements
 	failed, full protocol.SlotSet
 	inFlight     [protocol.SlotCount]int
 	// acknowledged holds the slots that have stored a piece.
@@ -50,21 +52,21 @@ type pipeline struct {
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
 // last as the current piece. It returns the servers that it used and their fragments.
 func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, version protocol.VersionID, client protocol.Client) (
-	*[protocol.SlotCount]*coordinator.Node, protocol.Placements, error,
+	*[protocol.SlotCount]*coordinator.Node, quorum.Placements, error,
 ) {
 	// Handoffs are decided with the first piece, because later its bytes are gone.
-	run, first := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &protocol.Write{}
+	run, first := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &change.Write{}
 	route := run.Prepare(cluster, key, rpc.LaneBulk, coordinator.PurposeWrite)
 	if slow := route.Slow | e.slowSlots; slow.Count() <= protocol.MaxUnavailableSlots {
 		route.Slow = slow
 	}
-	first.Init(route, protocol.WriteOptions{Version: version, LandOnly: true})
+	first.Init(route, change.WriteOptions{Version: version, LandOnly: true})
 	permit, err := cluster.AcquirePiecePermit(run.Nodes[:], nil, e.GetPieceLength(), client)
 	if err == nil {
 		err = run.ExecuteWithPermit(first, permit)
 	}
 	if err != nil {
-		return nil, protocol.Placements{}, err
+		return nil, quorum.Placements{}, err
 	}
 	p := &pipeline{
 		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
@@ -79,7 +81,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	for e.pipeline = p; ; {
 		if err := p.encodeNextPiece(e); err != nil {
 			e.pipeline = nil
-			return nil, protocol.Placements{}, err
+			return nil, quorum.Placements{}, err
 		}
 		if e.layout.GetFragmentSize()-e.offset >= minHandoffSaving {
 			p.endHandoffs(protocol.AllSlots &^ e.slowSlots)
@@ -94,7 +96,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			return &p.nodes, placements, err
 		}
 		if permit, err = cluster.AcquirePiecePermit(p.nodes[:], &placements, e.GetPieceLength(), client); err != nil {
-			return nil, protocol.Placements{}, err
+			return nil, quorum.Placements{}, err
 		}
 		p.sendPiece(e, &placements, permit)
 	}
@@ -155,7 +157,7 @@ func (p *pipeline) sendKeepAlives(request *protocol.Request) {
 // AppendTo implements rpc.Encoder.
 func (p *pipeline) AppendTo(buffer []byte) []byte { return wire.AppendRequest(buffer, &p.request) }
 
-func (p *pipeline) sendPiece(encoder *Encoder, placements *protocol.Placements, permit *coordinator.PiecePermit) {
+func (p *pipeline) sendPiece(encoder *Encoder, placements *quorum.Placements, permit *coordinator.PiecePermit) {
 	defer permit.Finish()
 	p.hasSentPiece = true
 	for slot, indexes := range placements {
@@ -194,7 +196,7 @@ func (p *pipeline) Receive(slot uint32, payload []byte, err error) {
 
 // awaitCapacity returns the remaining placements once each of them can take another piece. It fails after timeout
 // only if the servers that it waits for have stopped acknowledging the pieces of other uploads too.
-func (p *pipeline) awaitCapacity(e *Encoder, timeout time.Duration) (protocol.Placements, error) {
+func (p *pipeline) awaitCapacity(e *Encoder, timeout time.Duration) (quorum.Placements, error) {
 	start := time.Now()
 	for {
 		all, ready := p.getPlacements()
@@ -223,7 +225,7 @@ func (p *pipeline) awaitReply() {
 }
 
 // findProgressing returns the slots of placements that are ready or work off a queue.
-func (p *pipeline) findProgressing(placements protocol.Placements, ready *protocol.Placements) protocol.Placements {
+func (p *pipeline) findProgressing(placements quorum.Placements, ready *quorum.Placements) quorum.Placements {
 	for slot := range placements {
 		if placements[slot] != ready[slot] && !p.nodes[slot].HasRecentAcknowledgement() {
 			placements[slot] = 0
@@ -235,10 +237,10 @@ func (p *pipeline) findProgressing(placements protocol.Placements, ready *protoc
 func (p *pipeline) getFailure() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return protocol.GetLandingFailure(p.failed, p.full)
+	return change.GetLandingFailure(p.failed, p.full)
 }
 
-func (p *pipeline) getPlacements() (all, ready protocol.Placements) {
+func (p *pipeline) getPlacements() (all, ready quorum.Placements) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot, indexes := range p.placements {
@@ -268,7 +270,7 @@ func (p *pipeline) endHandoffs(indexes protocol.SlotSet) {
 }
 
 // addSlotDelays adds delay to the slots that alone held up the upload.
-func (p *pipeline) addSlotDelays(e *Encoder, all, ready *protocol.Placements, delay time.Duration) {
+func (p *pipeline) addSlotDelays(e *Encoder, all, ready *quorum.Placements, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for slot := range all {

@@ -7,6 +7,8 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -16,12 +18,12 @@ import (
 
 // TruncateFragments sends the current piece as the last one, which makes the fragments of LandLeadingPieces readable. It
 // returns those that are acknowledged, once they suffice for Rewind or cannot. Their version must never be committed.
-func (e *Encoder) TruncateFragments() (landed protocol.Placements) {
+func (e *Encoder) TruncateFragments() (landed quorum.Placements) {
 	p := e.pipeline
 	if p == nil {
 		return landed
 	}
-	run, last := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &protocol.Write{}
+	run, last := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &change.Write{}
 	route := run.Prepare(p.cluster, p.route.Key, rpc.LaneBulk, coordinator.PurposeWrite)
 	p.mutex.Lock()
 	for slot, node := range p.nodes {
@@ -39,7 +41,7 @@ func (e *Encoder) TruncateFragments() (landed protocol.Placements) {
 		return landed
 	}
 	e.more = false
-	last.Init(route, protocol.WriteOptions{Version: p.request.Fragment.Version, Placements: &all, LandOnly: true, IsTruncation: true})
+	last.Init(route, change.WriteOptions{Version: p.request.Fragment.Version, Placements: &all, LandOnly: true, IsTruncation: true})
 	if run.ExecuteWithPermit(last, permit) != nil {
 		return landed
 	}
@@ -62,7 +64,7 @@ func (e *Encoder) AddSlowSlots(slots protocol.SlotSet) bool {
 
 // Rewind returns e to the start of the body, and reports whether it could. landed holds the fragments of LandLeadingPieces
 // that end with the current piece. With shouldDiscard, they are removed once they have been read.
-func (e *Encoder) Rewind(landed protocol.Placements, shouldDiscard bool) bool {
+func (e *Encoder) Rewind(landed quorum.Placements, shouldDiscard bool) bool {
 	p := e.pipeline
 	if p == nil || !landed.IsRebuildable() {
 		return false
@@ -84,7 +86,7 @@ func (e *Encoder) Rewind(landed protocol.Placements, shouldDiscard bool) bool {
 	return true
 }
 
-func (p *pipeline) openDownload(e *Encoder, landed *protocol.Placements, marker *protocol.Marker) *Download {
+func (p *pipeline) openDownload(e *Encoder, landed *quorum.Placements, marker *protocol.Marker) *Download {
 	d := &Download{account: e.account, marker: marker, layout: e.layout}
 	d.streams = Streams{Route: p.route, ControlLane: rpc.LaneInteractive, DataLane: rpc.LaneDownload, cluster: p.cluster}
 	copy(d.streams.Nodes[:], p.nodes[:])

@@ -33,7 +33,7 @@ type assembly struct {
 }
 
 // Sink collects the fragments of one read. It provides the AcceptFragment method of a
-// protocol.FragmentSink, and is the coordinator.Attacher of the read's Run.
+// read.FragmentSink, and is the coordinator.Attacher of the read's Run.
 type Sink struct {
 	budget *AssemblyBudget
 	// estimate is what WaitForMemory has reserved, and neededSize what the assemblies asked for.
@@ -92,7 +92,7 @@ func (s *Sink) MarkOverdue() {
 // Attach implements coordinator.Attacher.
 func (s *Sink) Attach(request *protocol.Request) { request.Fetch.Stream = s.stream }
 
-// AcceptFragment implements protocol.FragmentSink.
+// AcceptFragment implements read.FragmentSink.
 func (s *Sink) AcceptFragment(slot protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
 	a := s.getAssembly(state)
 	if !IsInline(state.Marker) {

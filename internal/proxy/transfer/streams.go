@@ -7,6 +7,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 )
@@ -14,7 +15,7 @@ import (
 // Streams identifies the streams that one read may have opened.
 type Streams struct {
 	Nodes [protocol.MaxSourceCount]*coordinator.Node
-	Route protocol.Route
+	Route quorum.Route
 	// ControlLane carries opens and closes in the order of the read's requests, and DataLane bytes.
 	ControlLane, DataLane rpc.Lane
 	// Contacted holds the slots that the read asked, and Spare those that may be asked once more.

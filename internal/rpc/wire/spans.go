@@ -3,6 +3,7 @@ package wire
 import (
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // The messages with which a storage server fetches fragments in bulk.
@@ -27,7 +28,7 @@ type Span struct {
 	Offset int64
 	Length int
 	// Sources are the fragments from which a server that lacks Index may decode it.
-	Sources []protocol.FragmentSource
+	Sources []quorum.FragmentSource
 }
 
 // AppendSpanRequest appends a request for the bytes of spans.
@@ -60,10 +61,10 @@ func DecodeSpanRequest(payload []byte) ([]Span, error) {
 		span.Length = int(r.ReadBounded("span_length", uint64(remainingBytes)))
 		remainingBytes -= span.Length
 		if count := r.ReadCount("source_count", protocol.MaxSourceCount); count > 0 {
-			span.Sources = make([]protocol.FragmentSource, count)
+			span.Sources = make([]quorum.FragmentSource, count)
 		}
 		for j := range span.Sources {
-			span.Sources[j] = protocol.FragmentSource{Node: r.readNodeID(), Indexes: r.ReadSlotSet()}
+			span.Sources[j] = quorum.FragmentSource{Node: r.readNodeID(), Indexes: r.ReadSlotSet()}
 		}
 	}
 	return spans, r.Finish()

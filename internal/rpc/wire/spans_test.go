@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 func FuzzSpanRequest(f *testing.F) {
 	messageCodec[[]Span]{AppendSpanRequest, DecodeSpanRequest}.fuzz(f, []Span{
 		{Key: "地図", Version: protocol.VersionID{4}, Marker: sampleState.Marker, Index: 13, Offset: 1 << 40, Length: 65540},
-		{Marker: &protocol.Marker{}, Sources: []protocol.FragmentSource{{Node: 300, Indexes: 5}, {Node: 1, Indexes: 2}}},
+		{Marker: &protocol.Marker{}, Sources: []quorum.FragmentSource{{Node: 300, Indexes: 5}, {Node: 1, Indexes: 2}}},
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/storage/background"
 )
 
@@ -60,7 +61,7 @@ func (s *Service) deleteCandidates(ctx context.Context, scan *bucketScan, batch 
 // deleteCandidate leaves a failure to the next pass.
 func (s *Service) deleteCandidate(c *candidate) {
 	isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state, c.reserved)
-	switch refusal, isReserved := errors.AsType[*protocol.ReservedError](err); {
+	switch refusal, isReserved := errors.AsType[*change.ReservedError](err); {
 	case isReserved && c.reserved == nil:
 		c.reserved = refusal.Updates
 	case err != nil:

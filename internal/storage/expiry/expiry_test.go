@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
@@ -88,9 +89,9 @@ func (f *fixture) ReadCurrentBucket(context.Context, string) (_ *catalog.Bucket,
 	return new(f.bucket), err
 }
 
-func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *protocol.ReservedUpdates) (bool, error) {
+func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (bool, error) {
 	if key == f.reservedKey && ended == nil {
-		return false, &protocol.ReservedError{Updates: new(protocol.ReservedUpdates)}
+		return false, &change.ReservedError{Updates: new(change.ReservedUpdates)}
 	}
 	time.Sleep(f.deletionDelay)
 	state, err := f.store.GetState(key)

@@ -10,6 +10,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/s3api/lifecycle"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/storage/background"
@@ -55,8 +56,8 @@ type candidate struct {
 	storeKey string
 	state    protocol.StateID
 	object   lifecycle.Object
-	// reserved is nil until a deletion has failed with a protocol.ReservedError.
-	reserved *protocol.ReservedUpdates
+	// reserved is nil until a deletion has failed with a change.ReservedError.
+	reserved *change.ReservedUpdates
 }
 
 // advanceScan runs one turn, and sets scan.nextTurn unless it fails.

@@ -15,6 +15,7 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
@@ -35,8 +36,8 @@ type Cluster interface {
 	// FindOwnedPartitions returns, by partition, whether this server is the first voter from a slot that
 	// depends on the partition and on rotation.
 	FindOwnedPartitions(rotation int64) []bool
-	// DeleteUnchanged deletes key if its current state is expected. ended is protocol.Condition.EndedUpdates.
-	DeleteUnchanged(key string, expected protocol.StateID, ended *protocol.ReservedUpdates) (isDeleted bool, _ error)
+	// DeleteUnchanged deletes key if its current state is expected. ended is change.Condition.EndedUpdates.
+	DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (isDeleted bool, _ error)
 }
 
 // Config configures a Service. All fields are required.

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
@@ -250,7 +251,7 @@ func testRebuildFetchesOnlyAnExistingCopy(t *testing.T) {
 	rebuild := recovery.Rebuild{Key: key, State: getState(t, holders[0], key).State, Index: index}
 	var fetchCounts [protocol.SlotCount]atomic.Int64
 	for slot, s := range holders {
-		rebuild.Sources = append(rebuild.Sources, protocol.FragmentSource{Node: s.node.ID, Indexes: 1 << slot})
+		rebuild.Sources = append(rebuild.Sources, quorum.FragmentSource{Node: s.node.ID, Indexes: 1 << slot})
 		s.setIntercept(func(call rpc.Call, payload []byte) bool {
 			if isRepairFetch(call, payload) {
 				fetchCounts[slot].Add(1)

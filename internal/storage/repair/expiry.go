@@ -13,6 +13,8 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/expiry"
 )
@@ -25,17 +27,17 @@ func (s *Service) NewExpiry(catalog expiry.Catalog) *expiry.Service {
 	return expiry.NewService(expiry.Config{Store: s.store, Scheduler: s.scheduler, Catalog: catalog, Cluster: expiryCluster{s}, Logger: s.Server.GetLogger()})
 }
 
-// expiryCluster implements expiry.Cluster and protocol.Executor.
+// expiryCluster implements expiry.Cluster and change.Executor.
 type expiryCluster struct{ *Service }
 
 func (c expiryCluster) ReadClock() (time.Time, error) {
-	wallNanos, err := protocol.QueryReachedTime(c, rand.Text())
+	wallNanos, err := change.QueryReachedTime(c, rand.Text())
 	return time.Unix(0, int64(wallNanos)), err
 }
 
-func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, ended *protocol.ReservedUpdates) (isDeleted bool, _ error) {
+func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (isDeleted bool, _ error) {
 	c.refreshSlowdown()
-	options := protocol.WriteOptions{Origin: c.GetOrigin(), Condition: &protocol.Condition{
+	options := change.WriteOptions{Origin: c.GetOrigin(), Condition: &change.Condition{
 		DependsOnMetadata: true,
 		EndedUpdates:      ended,
 		Check: func(current *protocol.State, _ uint64) error {
@@ -46,14 +48,14 @@ func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, en
 		},
 	}}
 	rand.Read(options.Version[:])
-	err := c.Execute(key, func(route protocol.Route) protocol.Operation { return protocol.NewConditionalChange(route, options) })
+	err := c.Execute(key, func(route quorum.Route) quorum.Operation { return change.NewConditionalChange(route, options) })
 	if errors.Is(err, protocol.ErrPreconditionFailed) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
-func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.Operation) error {
+func (c expiryCluster) Execute(key string, build func(quorum.Route) quorum.Operation) error {
 	if err := c.Control.GetMap().ClusterVersion.Require(format.MinOperational, "expiry"); err != nil {
 		return err
 	}
@@ -61,8 +63,8 @@ func (c expiryCluster) Execute(key string, build func(protocol.Route) protocol.O
 	return run.Execute(build(run.Prepare(c.cluster, key, rpc.LaneRepair, coordinator.PurposeUpdate)))
 }
 
-func (c expiryCluster) GetOrigin() protocol.Origin {
-	return protocol.Origin{UsesFormat4: c.Control.GetMap().ClusterVersion >= format.Version4}
+func (c expiryCluster) GetOrigin() change.Origin {
+	return change.Origin{UsesFormat4: c.Control.GetMap().ClusterVersion >= format.Version4}
 }
 
 func (expiryCluster) GenerateNonce() uint64 { return mathrand.Uint64() }

@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/testutil/virtualtime"
 )
 
@@ -85,7 +86,7 @@ func testSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 		c.applyMutation(holder, key, protocol.Mutation{Kind: protocol.MutationMergeConsensus, Consensus: &protocol.Consensus{Reserved: reserved}})
 	}
 	cluster := expiryCluster{holders[0].service}
-	var refusal *protocol.ReservedError
+	var refusal *change.ReservedError
 	c.waitUntil(func(t require.TestingT) {
 		_, err := cluster.DeleteUnchanged(key, expected, nil)
 		require.ErrorAs(t, err, &refusal)
@@ -93,7 +94,7 @@ func testSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 	// Each attempt needs 14 promises, so one late reply refuses it.
 	c.waitUntil(func(t require.TestingT) {
 		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates)
-		assert.NotErrorAs(c.t, err, new(*protocol.ReservedError))
+		assert.NotErrorAs(c.t, err, new(*change.ReservedError))
 		if err != nil {
 			assert.ErrorAs(c.t, err, new(protocol.Refusal))
 		}

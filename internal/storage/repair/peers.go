@@ -9,6 +9,7 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -262,7 +263,7 @@ func (s *Service) exchangeMessage(id protocol.NodeID, message rpc.Encoder, timeo
 }
 
 // RunOperations implements recovery.Host. They are routed by the newest known assignment.
-func (w *worker) RunOperations(_ *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
+func (w *worker) RunOperations(_ *protocol.Assignment, keys []string, build func(int, quorum.Route) quorum.Operation) {
 	var pending sync.WaitGroup
 	for i, key := range keys {
 		pending.Go(func() {

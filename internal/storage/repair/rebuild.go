@@ -12,6 +12,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/background"
@@ -213,8 +214,8 @@ func (r *rebuilder) appendPieceCalls(calls []spanCall) []spanCall {
 
 // selectSupplier prefers a peer that has the fragment, then one that may have a whole copy, and otherwise
 // spreads the decoding. It returns node 0 if no peer is a source.
-func (r *rebuilder) selectSupplier() (supplier protocol.NodeID, others []protocol.FragmentSource) {
-	others = make([]protocol.FragmentSource, 0, len(r.Sources))
+func (r *rebuilder) selectSupplier() (supplier protocol.NodeID, others []quorum.FragmentSource) {
+	others = make([]quorum.FragmentSource, 0, len(r.Sources))
 	for _, source := range r.Sources {
 		switch {
 		case source.Node == r.worker.service.Node:
@@ -239,7 +240,7 @@ func (r *rebuilder) listCopySources() (nodes []protocol.NodeID) {
 	if !r.State.Marker.AllowsCopy() {
 		return nil
 	}
-	slot, canDecode := protocol.GetCopySlot(r.Key), protocol.FindIndexes(r.Sources).Count() >= protocol.DataFragmentCount
+	slot, canDecode := protocol.GetCopySlot(r.Key), quorum.FindIndexes(r.Sources).Count() >= protocol.DataFragmentCount
 	for _, source := range r.Sources {
 		isCopyHolder := source.Node == r.assignment.Nodes[slot] && source.Node != r.worker.service.Node
 		if source.Indexes.Contains(slot) && (isCopyHolder || !canDecode) {
@@ -277,7 +278,7 @@ func (r *rebuilder) appendSpans(piece []byte, spans []spanCall, grant *backgroun
 // getPriority returns the number of surviving indexes. A planned move has only one source, and
 // goes last.
 func (r *rebuilder) getPriority() int {
-	indexes := protocol.FindIndexes(r.Sources)
+	indexes := quorum.FindIndexes(r.Sources)
 	if indexes.Count() < protocol.DataFragmentCount {
 		return protocol.SlotCount
 	}

@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/engine"
@@ -312,7 +313,7 @@ func testLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 	c.putObject(key, 20_000)
 	c.stop(c.servers[2:4]...)
 	c.waitUntil(func(t require.TestingT) {
-		var placements protocol.Placements
+		var placements quorum.Placements
 		for slot, s := range c.getHolders(key) {
 			if s.server != nil {
 				state := getState(t, s, key)

@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/admission"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/background"
@@ -22,7 +23,7 @@ const maxStreamOpens = 1024
 type rebuildSources struct {
 	service *Service
 	// sources is indexed by the slots of the fetcher.
-	sources    []protocol.FragmentSource
+	sources    []quorum.FragmentSource
 	fetcher    *fetch.Fetcher
 	isStreamed bool
 	// requestCount counts the requests that the rate limit has not been charged for.

@@ -10,6 +10,7 @@ import (
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -49,9 +50,9 @@ func (c *testCluster) stopRepair() {
 // rebuildSlot drops the fragments of slot, and requires that one step rebuilds the same bytes.
 func (c *testCluster) rebuildSlot(slot protocol.Slot) {
 	holders := c.getHolders("")
-	var sources []protocol.FragmentSource
+	var sources []quorum.FragmentSource
 	for other := range (protocol.AllSlots &^ (1 << slot)).All() {
-		sources = append(sources, protocol.FragmentSource{Node: holders[other].node.ID, Indexes: 1 << other})
+		sources = append(sources, quorum.FragmentSource{Node: holders[other].node.ID, Indexes: 1 << other})
 	}
 	s, expected := holders[slot], make(map[string][]byte)
 	var rebuilds []recovery.Rebuild
@@ -147,7 +148,7 @@ func testSpansOutsideAFragmentAreNotSupplied(t *testing.T) {
 		state := getState(t, holders[0], key).State
 		span := wire.Span{Key: key, Version: state.ID.Version.ID, Marker: state.Marker, Length: 100}
 		for slot, s := range holders[1:] {
-			span.Sources = append(span.Sources, protocol.FragmentSource{Node: s.node.ID, Indexes: 2 << slot})
+			span.Sources = append(span.Sources, quorum.FragmentSource{Node: s.node.ID, Indexes: 2 << slot})
 		}
 		for _, span.Offset = range []int64{new(erasure.NewLayout(state.Marker)).GetFragmentSize() - 1, 1 << 50} {
 			spans = append(spans, span)

@@ -8,6 +8,7 @@ import (
 
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
 	"ecstore/internal/storage/background"
@@ -104,7 +105,7 @@ func (e *spanExchange) decodeMissingSpans(ctx context.Context, spans []wire.Span
 	var calls []spanCall
 	var missing []int
 	for i := range spans {
-		if data[i] == nil && protocol.FindIndexes(spans[i].Sources).Count() >= protocol.DataFragmentCount {
+		if data[i] == nil && quorum.FindIndexes(spans[i].Sources).Count() >= protocol.DataFragmentCount {
 			calls, missing = appendSourceCalls(calls, &spans[i], e.service.Node), append(missing, i)
 		}
 	}
@@ -120,7 +121,7 @@ func (e *spanExchange) decodeMissingSpans(ctx context.Context, spans []wire.Span
 // appendSourceCalls adds one call for each of DataFragmentCount indexes. Starting at the decoding server's own
 // fragment saves a transfer, and spreads the reads as evenly as the decoding.
 func appendSourceCalls(calls []spanCall, span *wire.Span, decoder protocol.NodeID) []spanCall {
-	first := max(slices.IndexFunc(span.Sources, func(source protocol.FragmentSource) bool { return source.Node == decoder }), 0)
+	first := max(slices.IndexFunc(span.Sources, func(source quorum.FragmentSource) bool { return source.Node == decoder }), 0)
 	var selected protocol.SlotSet
 	for offset := range span.Sources {
 		source := span.Sources[(first+offset)%len(span.Sources)]

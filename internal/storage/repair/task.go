@@ -5,6 +5,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/background"
 )
@@ -85,7 +86,7 @@ func (h taskHost) UpdatePartition(update func(*protocol.Partition) *protocol.Par
 	return h.worker.UpdatePartition(update)
 }
 
-func (h taskHost) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
+func (h taskHost) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, quorum.Route) quorum.Operation) {
 	h.processor.Release()
 	h.worker.RunOperations(assignment, keys, build)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // These scripts date the ballots of expiry and repair, which have no proxy's clock to check the servers' clocks against.
@@ -93,7 +94,7 @@ func TestFiveSlowClocksOfTenDelayExpiry(t *testing.T) {
 			r := s.newRequest(requestHead, s.key)
 			r.procedure = func(e *executor) {
 				var err error
-				reachedNanos, err = protocol.QueryReachedTime(e, s.key.name)
+				reachedNanos, err = change.QueryReachedTime(e, s.key.name)
 				e.endProcedure(err)
 			}
 			s.requireOutcome(s.sendRequest(0, r), outcomeSuccess)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // ofKey restricts matches to the requests for k.
@@ -339,7 +340,7 @@ func TestWatermarksStayBelowAClaimThatTheFirstSlotLacks(t *testing.T) {
 		s.deleteOtherKey()
 		s.enableRepair()
 		s.wait(10 * timing.ReclaimAge)
-		require.Zero(s.t, protocol.FindClaimedTimestamp(&first.records[u.recordKey.index].State))
+		require.Zero(s.t, change.FindClaimedTimestamp(&first.records[u.recordKey.index].State))
 		lost.discard()
 		s.requireOutcome(s.sendRequest(1, u.newCompletion(false)), outcomeSuccess)
 		s.requireData(u.write)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // The further reasons for which a conditional change, or an update that meets its guard, may be refused.
@@ -24,7 +25,7 @@ type condition struct {
 	matchesAny bool
 	// interruptedStep is where the interruption of the request begins.
 	interruptedStep conditionalStep
-	endedUpdates    *protocol.ReservedUpdates
+	endedUpdates    *change.ReservedUpdates
 }
 
 type conditionalStep int
@@ -55,9 +56,9 @@ func (c *cluster) drawCondition(r *clientRequest) *condition {
 }
 
 // findEndedUpdates returns the reservations that have last refused a request of its key at least a deadline ago, or nil.
-func (r *clientRequest) findEndedUpdates() *protocol.ReservedUpdates {
+func (r *clientRequest) findEndedUpdates() *change.ReservedUpdates {
 	for _, earlier := range slices.Backward(r.cluster.requests) {
-		if refusal, isReserved := errors.AsType[*protocol.ReservedError](earlier.err); isReserved && earlier.key == r.key && r.cluster.now-earlier.ended >= timing.GetDeadlineWait() {
+		if refusal, isReserved := errors.AsType[*change.ReservedError](earlier.err); isReserved && earlier.key == r.key && r.cluster.now-earlier.ended >= timing.GetDeadlineWait() {
 			return refusal.Updates
 		}
 	}
@@ -65,14 +66,14 @@ func (r *clientRequest) findEndedUpdates() *protocol.ReservedUpdates {
 }
 
 // buildCondition returns nil for an unconditional request.
-func (r *clientRequest) buildCondition() *protocol.Condition {
+func (r *clientRequest) buildCondition() *change.Condition {
 	if r.condition == nil {
 		return nil
 	}
 	if r.condition.tags != 0 {
 		r.condition.endedUpdates = r.findEndedUpdates()
 	}
-	return &protocol.Condition{DependsOnMetadata: r.condition.tags != 0, EndedUpdates: r.condition.endedUpdates, Check: func(current *protocol.State, _ uint64) error {
+	return &change.Condition{DependsOnMetadata: r.condition.tags != 0, EndedUpdates: r.condition.endedUpdates, Check: func(current *protocol.State, _ uint64) error {
 		r.cluster.recordCommitted(r.key, current.ID.Version)
 		r.checkedVersion = current.ID.Version
 		r.observedData, r.observedValues = 0, [valueRegisterCount]int{}
@@ -230,7 +231,7 @@ func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 		nanos, _ := timestamp.Parts()
 		reservedNanos = max(reservedNanos, nanos)
 	}
-	refusal, mayBeRunning := errors.AsType[*protocol.ReservedError](r.err)
+	refusal, mayBeRunning := errors.AsType[*change.ReservedError](r.err)
 	if ended := r.condition.endedUpdates; mayBeRunning && ended != nil {
 		mayBeRunning = *ended != *refusal.Updates
 	}
@@ -243,7 +244,7 @@ func (r *clientRequest) mayYieldTo(reserved *protocol.StateID) bool {
 // resolveGuard continues an update that has met a guard.
 func (p *proxy) resolveGuard(r *clientRequest, update result) {
 	p.cluster.startTask(func(t *task) {
-		repeated, err := protocol.ResolveGuard(&executor{task: t, request: r}, r.key.name, update.(*protocol.Update))
+		repeated, err := change.ResolveGuard(&executor{task: t, request: r}, r.key.name, update.(*change.Update))
 		p.endRequest(r, guardedUpdate{update, repeated.Result()}, err)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 )
 
 // call is one backend request, with what the refusal check needs to know about its fate.
@@ -12,7 +14,7 @@ type call struct {
 	driver  *driver
 	server  *server
 	slot    protocol.Slot
-	tag     protocol.Tag
+	tag     quorum.Tag
 	request protocol.Request
 
 	sentAt, resolvedAt time.Duration
@@ -34,13 +36,13 @@ type call struct {
 	hasFailedProbe bool
 }
 
-// driver runs one protocol.Operation in a process: it is the Operation's Sender and its timers.
+// driver runs one quorum.Operation in a process: it is the Operation's Sender and its timers.
 type driver struct {
 	owner       *process
 	incarnation uint32
 	name        string
 	key         *key
-	operation   protocol.Operation
+	operation   quorum.Operation
 	assignment  protocol.Assignment
 	// formerHolders holds the sources from protocol.SlotCount on.
 	formerHolders [protocol.MaxSourceCount - protocol.SlotCount]protocol.NodeID
@@ -70,22 +72,22 @@ type driver struct {
 }
 
 // newDriver returns a driver and the Route for its Operation.
-func newDriver(owner *process, name string, k *key, assignment protocol.Assignment) (*driver, protocol.Route) {
+func newDriver(owner *process, name string, k *key, assignment protocol.Assignment) (*driver, quorum.Route) {
 	d := &driver{owner: owner, incarnation: owner.incarnation, name: name, key: k, assignment: assignment, joining: assignment.Joining}
 	d.calls = make([]*call, 0, 2*protocol.SlotCount)
-	route := protocol.Route{Key: k.name, Partition: owner.cluster.config.partition, Assignment: assignment, Sender: d}
+	route := quorum.Route{Key: k.name, Partition: owner.cluster.config.partition, Assignment: assignment, Sender: d}
 	route.Slow, route.NonVoters = owner.getHints(owner.slow, &assignment), owner.getHints(owner.nonVoters, &assignment)
 	d.slow = route.Slow
 	return d, route
 }
 
-func (d *driver) start(operation protocol.Operation) {
+func (d *driver) start(operation quorum.Operation) {
 	d.operation, d.deadline = operation, d.owner.getUptime()+timing.Deadline
 	d.started, d.replyTimeout = d.owner.cluster.now, d.owner.getUptime()+timing.GetReplyTimeout()
 	operation.Start()
 	d.reportResult()
 	config := &d.owner.cluster.config
-	if _, isWrite := operation.(*protocol.Write); config.lacksHedgeBudget && !isWrite {
+	if _, isWrite := operation.(*change.Write); config.lacksHedgeBudget && !isWrite {
 		d.startTimers(timing.GetLatestHedge(timing.GetLatestHedge(config.hedgeDelay)))
 	} else {
 		d.startTimers(config.hedgeDelay)
@@ -104,10 +106,10 @@ func (d *driver) startTimers(hedgeDelay time.Duration) {
 		if !d.admitEvent() {
 			return
 		}
-		timer, now := protocol.TimerHedge, max(d.owner.getUptime(), due)
+		timer, now := quorum.TimerHedge, max(d.owner.getUptime(), due)
 		d.replyTimeout = timing.PostponeReplyTimeout(d.replyTimeout, due, now, d.deadline)
 		if now >= d.replyTimeout && d.replyTimeout < d.deadline {
-			timer, d.replyTimeout = protocol.TimerReplyTimeout, timing.RepeatReplyTimeout(now, d.deadline)
+			timer, d.replyTimeout = quorum.TimerReplyTimeout, timing.RepeatReplyTimeout(now, d.deadline)
 		}
 		d.markSlow()
 		d.operation.HandleTimer(timer)
@@ -125,7 +127,7 @@ func (d *driver) admitEvent() bool {
 	if d.owner.getUptime() < d.deadline {
 		return true
 	}
-	d.operation.HandleTimer(protocol.TimerDeadline)
+	d.operation.HandleTimer(quorum.TimerDeadline)
 	d.reportResult()
 	if !d.operation.IsFinished() {
 		d.owner.cluster.fail(CheckProgress, "%s is not finished after its deadline", d.name)
@@ -158,8 +160,8 @@ func (d *driver) markSlow() {
 	}
 }
 
-// Send implements protocol.Sender.
-func (d *driver) Send(slot protocol.Slot, tag protocol.Tag, request *protocol.Request) bool {
+// Send implements quorum.Sender.
+func (d *driver) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request) bool {
 	c := d.owner.cluster
 	s := c.getServer(d.getSourceNode(slot))
 	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now, sentUptime: d.owner.getUptime()}
@@ -203,17 +205,17 @@ func (s *server) receiveCall(call *call) {
 	}
 }
 
-// WakeAfter implements protocol.Sender.
+// WakeAfter implements quorum.Sender.
 func (d *driver) WakeAfter(delay time.Duration) {
 	d.owner.startTimer(delay, func() {
 		if d.admitEvent() {
-			d.operation.HandleTimer(protocol.TimerWake)
+			d.operation.HandleTimer(quorum.TimerWake)
 			d.reportResult()
 		}
 	})
 }
 
-// BindSource implements protocol.Sender.
+// BindSource implements quorum.Sender.
 func (d *driver) BindSource(source protocol.Slot, node protocol.NodeID) bool {
 	d.formerHolders[source-protocol.SlotCount] = node
 	return true
@@ -226,7 +228,7 @@ func (d *driver) getSourceNode(source protocol.Slot) protocol.NodeID {
 	return d.formerHolders[source-protocol.SlotCount]
 }
 
-// Reroute implements protocol.Sender.
+// Reroute implements quorum.Sender.
 func (d *driver) Reroute(assignment *protocol.Assignment, slots protocol.SlotSet) protocol.SlotSet {
 	d.owner.cluster.counters.add("membership: operation followed a new epoch")
 	d.assignment = *assignment

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/read"
 )
 
 // This file has the parts of servers and proxies that handle digests and whole copies.
@@ -59,7 +60,7 @@ func (s *server) reportDigest(state *protocol.KeyState, request *protocol.Reques
 }
 
 // restoreCopy follows a successful read.
-func (r *clientRequest) restoreCopy(read *protocol.Read) {
+func (r *clientRequest) restoreCopy(read *read.Read) {
 	c := r.cluster
 	c.counters.addIf(read.HasReceivedCopy(), "read: received a whole copy")
 	request := read.BuildCopyLand()

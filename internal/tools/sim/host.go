@@ -9,6 +9,8 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 	"ecstore/internal/protocol/recovery"
 )
 
@@ -216,13 +218,13 @@ func (s *server) sendScan(call *recovery.ScanCall, resolve func(*protocol.ScanRe
 		refuse: func() { s.runWhenAwake(func() { resolve(nil) }) }})
 }
 
-func (h host) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, protocol.Route) protocol.Operation) {
+func (h host) RunOperations(assignment *protocol.Assignment, keys []string, build func(int, quorum.Route) quorum.Operation) {
 	group := &waitGroup{task: h.task, pendingCount: len(keys)}
 	for i, name := range keys {
 		d, route := newDriver(&h.process, "resolve", h.cluster.getKey(name), *assignment)
 		operation := build(i, route).(result)
 		d.onDone = func() {
-			_, isRead := operation.(*protocol.Read)
+			_, isRead := operation.(*read.Read)
 			h.cluster.counters.addIf(isRead && operation.Err() != nil, "catch-up: abstained from a key")
 			h.cluster.counters.addIf(isRead && operation.Err() == nil, "catch-up: resolved a key by a read")
 			h.cluster.counters.addIf(!isRead && operation.Err() == nil, "repair: resolved an open ballot")
@@ -279,10 +281,10 @@ func (h host) fetchSources(assignment *protocol.Assignment, rebuild *recovery.Re
 type fragmentFetch struct {
 	cluster *cluster
 	chunks  chunkSet
-	route   protocol.Route
+	route   quorum.Route
 	rebuild *recovery.Rebuild
 	// sources is indexed by the slots of route.
-	sources []protocol.FragmentSource
+	sources []quorum.FragmentSource
 	pending protocol.SlotSet
 }
 
@@ -296,7 +298,7 @@ func (f *fragmentFetch) Start() {
 	}
 }
 
-func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *protocol.Reply) {
+func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ quorum.Tag, reply *protocol.Reply) {
 	f.pending.Remove(slot)
 	for _, fragment := range reply.Fragments {
 		if !hasIdentity(fragment.Data, f.rebuild.State.ID.Version.ID, fragment.Index) {
@@ -308,10 +310,10 @@ func (f *fragmentFetch) HandleReply(slot protocol.Slot, _ protocol.Tag, reply *p
 	}
 }
 
-func (f *fragmentFetch) HandleError(slot protocol.Slot, _ protocol.Tag) { f.pending.Remove(slot) }
+func (f *fragmentFetch) HandleError(slot protocol.Slot, _ quorum.Tag) { f.pending.Remove(slot) }
 
-func (f *fragmentFetch) HandleTimer(timer protocol.Timer) {
-	if timer != protocol.TimerHedge {
+func (f *fragmentFetch) HandleTimer(timer quorum.Timer) {
+	if timer != quorum.TimerHedge {
 		f.pending = 0
 	}
 }

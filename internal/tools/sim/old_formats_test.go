@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // No cluster operates at versions 1 and 2, but a disk may hold what they stored. These functions create such states.
@@ -77,7 +78,7 @@ func (s *script) storeClaimInFormat2() {
 	convertedCount := 0
 	s.editRecords(s.upload.recordKey, func(state *protocol.KeyState) {
 		value := state.State.Values[protocol.RegisterTags]
-		outcome, tags := protocol.SplitOutcome(value)
+		outcome, tags := change.SplitOutcome(value)
 		if outcome == "" {
 			return
 		}

@@ -98,7 +98,7 @@ type decoder struct {
 	received map[protocol.VersionID]protocol.SlotSet
 }
 
-// AcceptFragment implements protocol.FragmentSink.
+// AcceptFragment implements read.FragmentSink.
 func (d *decoder) AcceptFragment(slot protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
 	version := state.ID.Version.ID
 	if isCorrupt(fragment.Data) {

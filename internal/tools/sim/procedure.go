@@ -7,9 +7,11 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 )
 
-// executor implements protocol.Executor for a request that takes several Operations.
+// executor implements change.Executor for a request that takes several Operations.
 type executor struct {
 	task    *task
 	request *clientRequest
@@ -17,7 +19,7 @@ type executor struct {
 	observeDriver func(*driver)
 }
 
-func (e *executor) Execute(keyName string, build func(protocol.Route) protocol.Operation) error {
+func (e *executor) Execute(keyName string, build func(quorum.Route) quorum.Operation) error {
 	p := e.request.proxy
 	d, route := newDriver(&p.process, "#"+strconv.Itoa(e.request.id), p.cluster.getKey(keyName), p.assignment)
 	p.perturbRoute(d, &route)
@@ -34,13 +36,13 @@ func (e *executor) Execute(keyName string, build func(protocol.Route) protocol.O
 	return operation.Err()
 }
 
-func (e *executor) GetOrigin() protocol.Origin { return e.request.getOrigin() }
+func (e *executor) GetOrigin() change.Origin { return e.request.getOrigin() }
 
 func (e *executor) GenerateNonce() uint64 { return e.request.cluster.random.Uint64() }
 
 func (e *executor) GetTiming() protocol.Timing { return timing }
 
-func (e *executor) StartStopwatch() protocol.Stopwatch {
+func (e *executor) StartStopwatch() change.Stopwatch {
 	p := e.request.proxy
 	started := p.getUptime()
 	return func() (time.Duration, bool) { return p.getUptime() - started, false }
@@ -96,7 +98,7 @@ func (r *clientRequest) makeSelfCopy(setsHeaders, setsTags bool) *clientRequest 
 
 func (e *executor) runSelfCopy() {
 	r, value := e.request, strconv.Itoa(e.request.id)
-	selfCopy := protocol.SelfCopy{
+	selfCopy := change.SelfCopy{
 		Key: r.key.name, IsAmendment: !r.setsRegister(protocol.RegisterHeaders), KeepsAge: r.keepsAge,
 		// A leading zero stands for the date, and leaves the number as it is.
 		AdvanceDate: func(headers string, _ time.Time) string { return "0" + headers },

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/protocol/read"
 )
 
 // wallEpoch keeps skewed wall clocks positive.
@@ -31,7 +34,7 @@ type cacheEntry struct {
 
 // result is what the client Operations have in common.
 type result interface {
-	protocol.Operation
+	quorum.Operation
 	Result() *protocol.State
 }
 
@@ -103,7 +106,7 @@ func (r *clientRequest) attachDriver(d *driver) {
 }
 
 // perturbRoute makes the hints of some requests wrong or absent.
-func (p *proxy) perturbRoute(d *driver, route *protocol.Route) {
+func (p *proxy) perturbRoute(d *driver, route *quorum.Route) {
 	c := p.cluster
 	if c.drawChance(c.config.wrongHintRate) {
 		route.Slow, route.NonVoters = c.drawSlots(c.random.IntN(7)), c.drawSlots(c.random.IntN(4))
@@ -114,7 +117,7 @@ func (p *proxy) perturbRoute(d *driver, route *protocol.Route) {
 	}
 }
 
-func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
+func (p *proxy) buildOperation(r *clientRequest, route quorum.Route) result {
 	c, value := p.cluster, strconv.Itoa(r.id)
 	entry := &p.cache[r.key.index]
 	if p.getUptime()-entry.validatedAt > timing.GetCacheExpiry() || c.drawChance(c.config.evictionRate) {
@@ -132,28 +135,28 @@ func (p *proxy) buildOperation(r *clientRequest, route protocol.Route) result {
 		if r.copied != nil {
 			values = r.copied.Values
 		}
-		return protocol.NewWrite(route, protocol.WriteOptions{Version: r.version.ID, Marker: r.marker, Condition: r.buildCondition(),
+		return change.NewWrite(route, change.WriteOptions{Version: r.version.ID, Marker: r.marker, Condition: r.buildCondition(),
 			Values: values, Origin: r.getOrigin(), AwaitsAllSlots: r.isPart, DiscardsOnFailure: true,
 			StoresCopy: c.config.usesFastReads && !c.config.streamsFragments && !r.isPart})
 	case r.condition != nil:
 		r.version.ID = c.drawVersionID(r.id)
-		return protocol.NewConditionalChange(route, protocol.WriteOptions{Version: r.version.ID, Origin: r.getOrigin(), Condition: r.buildCondition()})
+		return change.NewConditionalChange(route, change.WriteOptions{Version: r.version.ID, Origin: r.getOrigin(), Condition: r.buildCondition()})
 	case r.kind == requestDelete:
-		deletion := new(protocol.Delete)
+		deletion := new(change.Delete)
 		deletion.Init(route, c.drawVersionID(r.id), r.getOrigin())
 		return deletion
 	case r.kind.isUpdate():
-		update := new(protocol.Update)
-		update.Init(route, protocol.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
+		update := new(change.Update)
+		update.Init(route, change.UpdateOptions{Register: r.kind.getRegister(), Value: value, Known: entry.state,
 			Origin: r.getOrigin(), Writer: c.random.Uint64()})
 		return update
 	}
-	options := protocol.ReadOptions{Known: entry.state, SpareVotes: c.config.spareVotes}
+	options := read.Options{Known: entry.state, SpareVotes: c.config.spareVotes}
 	options.ExpectsCopy = !c.drawChance(c.config.noCopyHintRate) && c.config.usesFastReads
 	if r.kind != requestHead {
 		options.Sink, options.KnownBytes, options.Conditional = r, entry.hasBytes, r.kind == requestConditionalGet
 	}
-	read := new(protocol.Read)
+	read := new(read.Read)
 	read.Init(route, options)
 	return read
 }
@@ -162,7 +165,7 @@ func (p *proxy) endRequest(r *clientRequest, operation result, err error) {
 	p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == r })
 	r.err = err
 	state, outcome := operation.Result(), outcomeSuccess
-	if read, isRead := operation.(*protocol.Read); isRead {
+	if read, isRead := operation.(*read.Read); isRead {
 		r.checkBudget(read.GetSpareSlots())
 		if r.err == nil {
 			r.restoreCopy(read)
@@ -196,7 +199,7 @@ func (p *proxy) endRequest(r *clientRequest, operation result, err error) {
 		outcome = outcomeNotFound
 	case r.kind.isRead():
 		visible := *state
-		_, visible.Values[protocol.RegisterTags] = protocol.SplitOutcome(state.Values[protocol.RegisterTags])
+		_, visible.Values[protocol.RegisterTags] = change.SplitOutcome(state.Values[protocol.RegisterTags])
 		r.checkReadResult(&visible)
 	case r.kind.isUpdate():
 		r.observedData = getRequestID(state.ID.Version.ID)

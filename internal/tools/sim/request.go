@@ -79,7 +79,7 @@ type clientRequest struct {
 	procedure func(*executor)
 	// copiedRegisters says which registers a self-copy sets.
 	copiedRegisters [valueRegisterCount]bool
-	// keepsAge is protocol.SelfCopy.KeepsAge.
+	// keepsAge is change.SelfCopy.KeepsAge.
 	keepsAge bool
 	// startedAtVersion4 says that the proxy had adopted version 4 when it received the request.
 	startedAtVersion4 bool
@@ -149,7 +149,7 @@ func (r *clientRequest) String() string {
 	return fmt.Sprintf("%v#%d %s via %v", r.kind, r.id, r.key.name, r.proxy)
 }
 
-// NeedsBytes implements protocol.FragmentSink.
+// NeedsBytes implements read.FragmentSink.
 func (r *clientRequest) NeedsBytes(state protocol.State) bool {
 	return r.needsFragments(state.ID.Version.ID)
 }

@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // The reasons for which a conditional change may be refused beside a reserved version.
@@ -25,7 +26,7 @@ func hasLineage(id *protocol.StateID) bool {
 	return writer>>63 != 0
 }
 
-// findUnsettledReason returns why r, which has failed with protocol.ErrUnsettled, could not settle the reserved versions, or "".
+// findUnsettledReason returns why r, which has failed with change.ErrUnsettled, could not settle the reserved versions, or "".
 func (r *clientRequest) findUnsettledReason() string {
 	c := r.cluster
 	base := r.checkedVersion
@@ -97,9 +98,9 @@ func (r *clientRequest) mayShowRunningWriter(s *server) bool {
 	return s.isUp && (r.started-latest <= expiry || s.getClusterVersionAt(r.started) < format.Version4)
 }
 
-// checkUnsettledRefusal reports whether r has failed with protocol.ErrUnsettled, and requires a reason for that.
+// checkUnsettledRefusal reports whether r has failed with change.ErrUnsettled, and requires a reason for that.
 func (c *cluster) checkUnsettledRefusal(r *clientRequest) (isUnsettled bool) {
-	if !errors.Is(r.err, protocol.ErrUnsettled) {
+	if !errors.Is(r.err, change.ErrUnsettled) {
 		return false
 	}
 	reason := r.findUnsettledReason()

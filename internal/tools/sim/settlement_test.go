@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // reservationLifetime exceeds the time after which every server reports a reservation as expired.
@@ -24,10 +25,10 @@ func runAtBothVersions(t *testing.T, body func(s *script, kind requestKind)) {
 	runSettlementScript(t, body)
 }
 
-// requireUnsettled requires that r is refused with protocol.ErrUnsettled, and that its message contains cause.
+// requireUnsettled requires that r is refused with change.ErrUnsettled, and that its message contains cause.
 func (s *script) requireUnsettled(r *clientRequest, cause string) {
 	s.t.Helper()
-	s.requireFailure(r, protocol.ErrUnsettled)
+	s.requireFailure(r, change.ErrUnsettled)
 	require.ErrorContains(s.t, r.err, cause)
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/quorum"
 )
 
 var errStepFailed = errors.New("the record or the part is unavailable")
@@ -30,7 +32,7 @@ type upload struct {
 	isHiddenFromWatermarks bool
 	// writeDelay stalls the next attempt between its claim and its Write.
 	writeDelay time.Duration
-	// copyInterruptionCount is the number of further copies that fail with protocol.ErrCopyInterrupted.
+	// copyInterruptionCount is the number of further copies that fail with change.ErrCopyInterrupted.
 	copyInterruptionCount int
 	// unresolvedCount counts the completions that may be listed in a claim for longer than a resolution waits.
 	unresolvedCount int
@@ -78,8 +80,8 @@ func (u *upload) drawRequest() *clientRequest {
 	return completion
 }
 
-func (u *upload) newRecord(e *executor) protocol.UploadRecord {
-	return protocol.UploadRecord{Executor: e, Key: u.objectKey.name, RecordKey: u.recordKey.name}
+func (u *upload) newRecord(e *executor) change.UploadRecord {
+	return change.UploadRecord{Executor: e, Key: u.objectKey.name, RecordKey: u.recordKey.name}
 }
 
 func (u *upload) newAbort() *clientRequest {
@@ -103,7 +105,7 @@ func (u *upload) abortUpload(e *executor) error {
 // limitsWatermarks reports whether a holder has a claim that the watermarks must not pass.
 func (u *upload) limitsWatermarks() bool {
 	for slot := range protocol.AllSlots.All() {
-		if !protocol.FindClaimedTimestamp(&u.cluster.getHolder(slot).records[u.recordKey.index].State).IsZero() {
+		if !change.FindClaimedTimestamp(&u.cluster.getHolder(slot).records[u.recordKey.index].State).IsZero() {
 			return true
 		}
 	}
@@ -149,7 +151,7 @@ func (u *upload) publishObject(e *executor) error {
 		return errStepFailed
 	}
 	joiner := &partJoiner{u, e, c.requests[head.observedData-1], u.write}
-	err := u.runCompletion(&protocol.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
+	err := u.runCompletion(&change.Completion{UploadRecord: u.newRecord(e), Joiner: joiner, Version: u.version, GetDate: getDate})
 	c.counters.addIf(errors.Is(err, protocol.ErrSuperseded), "upload: repeated completion met a later change")
 	if err == nil && u.isCurrent() {
 		u.currentAttempts = append(u.currentAttempts, e.request)
@@ -189,7 +191,7 @@ func (u *upload) newConditionalCompletion(write *clientRequest, version protocol
 		p := r.proxy
 		write.proxy, p.pending, u.conditionalWrites = p, append(p.pending, write), append(u.conditionalWrites, write)
 		write.recordCall()
-		write.err = u.runCompletion(&protocol.Completion{
+		write.err = u.runCompletion(&change.Completion{
 			UploadRecord: u.newRecord(e), Joiner: &partJoiner{u, e, c.requests[head.observedData-1], write}, Version: version, Condition: write.buildCondition(),
 		})
 		p.pending = slices.DeleteFunc(p.pending, func(other *clientRequest) bool { return other == write })
@@ -210,7 +212,7 @@ func (u *upload) newConditionalCompletion(write *clientRequest, version protocol
 	return r
 }
 
-func (u *upload) runCompletion(completion *protocol.Completion) error {
+func (u *upload) runCompletion(completion *change.Completion) error {
 	started := u.cluster.now
 	u.unresolvedCount++
 	err := completion.Run()
@@ -349,7 +351,7 @@ func (u *upload) checkRevoked(version protocol.Version) {
 	}
 }
 
-// partJoiner implements protocol.PartJoiner for one attempt.
+// partJoiner implements change.PartJoiner for one attempt.
 type partJoiner struct {
 	*upload
 	executor *executor
@@ -359,22 +361,22 @@ type partJoiner struct {
 	write *clientRequest
 }
 
-func (j *partJoiner) LinkParts(options protocol.WriteOptions) error {
+func (j *partJoiner) LinkParts(options change.WriteOptions) error {
 	return j.runWrite(options, j.source)
 }
 
 // CopyParts reads whole fragments of the part, and so can fail where a download would not.
-func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(protocol.WriteOptions) (protocol.WriteOptions, error)) error {
+func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(change.WriteOptions) (change.WriteOptions, error)) error {
 	if j.copyInterruptionCount > 0 {
 		j.copyInterruptionCount--
-		return protocol.ErrCopyInterrupted
+		return change.ErrCopyInterrupted
 	}
 	get := j.cluster.newRequest(requestGet, j.partKey)
 	get.verifiesBytes = true
 	if j.executor.runStep(get).outcome != outcomeSuccess {
 		return errStepFailed
 	}
-	options, err := completeOptions(protocol.WriteOptions{Version: version})
+	options, err := completeOptions(change.WriteOptions{Version: version})
 	if err != nil {
 		return err
 	}
@@ -383,7 +385,7 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(
 }
 
 // runWrite links the fragments of the PUT linked, or sends bytes if that is nil.
-func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientRequest) error {
+func (j *partJoiner) runWrite(options change.WriteOptions, linked *clientRequest) error {
 	attempt, write, value := j.executor.request, j.write, strconv.Itoa(j.write.id)
 	if delay := j.writeDelay; delay != 0 && !options.LandOnly {
 		j.writeDelay = 0
@@ -425,13 +427,13 @@ func (j *partJoiner) runWrite(options protocol.WriteOptions, linked *clientReque
 			return attempt.observeSend(m)
 		}
 	}
-	err := j.executor.Execute(j.objectKey.name, func(route protocol.Route) protocol.Operation {
+	err := j.executor.Execute(j.objectKey.name, func(route quorum.Route) quorum.Operation {
 		options.Marker, options.Values = &protocol.Marker{Size: int64(write.id)}, [protocol.RegisterCount]string{value, value}
 		options.Origin, options.DateHeaders = attempt.getOrigin(), func(headers string, modification protocol.Modification) string {
 			j.modification = modification
 			return headers
 		}
-		return protocol.NewWrite(route, options)
+		return change.NewWrite(route, options)
 	})
 	if isConditional && err != nil && !errors.Is(err, protocol.ErrUndecided) {
 		write.isCommitSent = false // Its claim may be released even if the proxy crashes before the client learns that.

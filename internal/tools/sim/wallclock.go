@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // The numbers of the promise about failed changes. They repeat those of package protocol on purpose.
@@ -34,8 +35,8 @@ func (c *cluster) stepServerClocks(step time.Duration) {
 	}
 }
 
-func (r *clientRequest) getOrigin() protocol.Origin {
-	origin := protocol.Origin{UsesFormat4: r.proxy.usesFormat4(), WallNanos: r.proxy.getWallNanos(), Client: r}
+func (r *clientRequest) getOrigin() change.Origin {
+	origin := change.Origin{UsesFormat4: r.proxy.usesFormat4(), WallNanos: r.proxy.getWallNanos(), Client: r}
 	if isExpiry := r.kind == requestDelete && r.condition != nil && r.condition.tags != 0; isExpiry {
 		origin.WallNanos = 0
 	}

@@ -1,0 +1,68 @@
+package change
+
+import (
+	"time"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/protocol"
+)
+
+// A change polls the probe of its client at doubling intervals between these bounds.
+const minProbePollInterval, maxProbePollInterval = 500 * time.Microsecond, 16 * time.Millisecond
+
+// clientProbe is the wait of a change for proof that its client still waited at the first call of pollClient.
+type clientProbe struct{ startTime, pollInterval time.Duration }
+
+// pollClient reports whether the change may continue. If not, the next call is due after pollInterval. client may be nil.
+func (p *clientProbe) pollClient(client protocol.Client) (isAnswered bool) {
+	if client == nil || mutation.IsDisabled("a change waits for the probe of its client") || client.PollProbe(&p.startTime) {
+		*p = clientProbe{}
+		return true
+	}
+	p.pollInterval = min(max(2*p.pollInterval, minProbePollInterval), maxProbePollInterval)
+	return false
+}
+
+func (p *clientProbe) isPending() bool { return p.pollInterval != 0 }
+
+// pollBaseProof reports whether c may propose a successor of its base. If not, the next call is due after the
+// pollInterval of its probe.
+//
+// A successor replaces only its base, so it undoes no write that began after the client left if the client still waited
+// when the base existed. Later ballots repeat the same proposal without a probe. Another is needed only if the condition
+// also holds for a newer base. A change of an upload's record replaces no version, and needs no proof.
+func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
+	client, base := c.write.origin.Client, c.base.ID.Version
+	if client == nil || !c.writesVersion() || c.ownBallot != (protocol.Ballot{}) && mutation.IsDisabled("the proof of a client holds for one base") {
+		return true
+	}
+	if c.probedBase != base {
+		c.probedBase, c.write.probe = base, clientProbe{}
+	}
+	if !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe") {
+		return true
+	}
+	return c.write.probe.pollClient(client)
+}
+
+// ClientChecker is an Operation that may call Client.IsCanceled.
+type ClientChecker interface {
+	// GetUncheckedClient returns the client until the check that precedes the first irrevocable step, and then nil.
+	GetUncheckedClient() protocol.Client
+}
+
+// GetUncheckedClient implements ClientChecker.
+func (c *committer) GetUncheckedClient() protocol.Client {
+	if c.committing && c.reservation == nil {
+		return nil
+	}
+	return c.origin.Client
+}
+
+// GetUncheckedClient implements ClientChecker.
+func (c *ConditionalChange) GetUncheckedClient() protocol.Client {
+	if c.own != nil {
+		return nil
+	}
+	return c.write.origin.Client
+}
