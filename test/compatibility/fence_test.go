@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -18,6 +19,7 @@ import (
 	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/clusterfile"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 // At version 3, a conditional PUT fences a DELETE that has failed before it: the tombstone sorts above the PUT, and
@@ -52,27 +54,28 @@ func (d *observedDelete) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *
 	d.Delete.HandleReply(slot, tag, reply)
 }
 
-// failDelete leaves a tombstone of key on hiddenServers alone, as a proxy does that dies during its commit.
-func (u *upgrade) failDelete(key string) {
-	clusterMap, err := u.operator.ReadMap(u.t.Context())
-	require.NoError(u.t, err)
-	stored, err := u.operator.ReadBucket(u.t.Context(), fenceBucket)
-	require.NoError(u.t, err)
-	transport := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "test", Credentials: loadCredentials(u.t, u.Directory)})
+// failDelete leaves a reservation of key on all servers, and a tombstone only on reachedServers, as a proxy does that dies during its commit.
+func failDelete(t *testing.T, cluster *devclustertest.Cluster, bucketName, key string, reachedServers []string) {
+	operator := connectOperator(t, cluster)
+	clusterMap, err := operator.ReadMap(t.Context())
+	require.NoError(t, err)
+	stored, err := operator.ReadBucket(t.Context(), bucketName)
+	require.NoError(t, err)
+	transport := rpc.NewClient(rpc.ClientConfig{ClusterID: clusterMap.ClusterID, Name: "test", Credentials: loadCredentials(t, cluster.Directory)})
 	defer transport.Close()
 	servers := coordinator.NewCluster(coordinator.Config{Client: transport, GetMap: func() *placement.Map { return clusterMap }, Timing: protocol.DefaultTiming})
 	run, deletion := new(coordinator.Run), new(observedDelete)
 	route := run.Prepare(servers, stored.FormatKey(key), rpc.LaneInteractive, coordinator.PurposeWrite)
 	sender := partialSender{Sender: route.Sender}
-	for _, name := range hiddenServers {
+	for _, name := range reachedServers {
 		slot, _ := route.Assignment.FindSlot(clusterMap.FindNode(name).ID)
 		sender.reached.Add(slot)
 	}
 	route.Sender = sender
 	rand.Read(deletion.version[:])
 	deletion.Init(route, deletion.version, change.Origin{WallNanos: uint64(time.Now().UnixNano())})
-	require.Error(u.t, run.Execute(deletion))
-	require.Equal(u.t, sender.reached, deletion.holders)
+	require.Error(t, run.Execute(deletion))
+	require.Equal(t, sender.reached, deletion.holders)
 }
 
 // fenceFailedDelete has the proxy replace key conditionally after a failed DELETE. No other process reaches hiddenServers
@@ -83,7 +86,7 @@ func (u *upgrade) fenceFailedDelete(proxyIndex int, key string) {
 	require.NoError(u.t, err)
 	peers := u.listNames(clusterfile.RoleStorage, clusterfile.RoleProxy)
 	u.SetFaults(fault.Settings{BlockInbound: peers, BlockOutbound: peers}, hiddenServers...)
-	u.failDelete(key)
+	failDelete(u.t, u.Cluster, fenceBucket, key, hiddenServers)
 	_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: aws.String(fenceBucket), Key: &key, Body: bytes.NewReader([]byte(key)), IfMatch: base.ETag})
 	require.NoError(u.t, err)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,18 +45,21 @@ func TestGenerateArchive(t *testing.T) {
 		g.putObject(key, 2000)
 	}
 	g.openUpload("open upload")
+	g.CopyRunToken = sendCopyRunRequest(t, cluster, http.MethodPost)
 	g.withdrawAccess(cluster)
 	// The moves to a new server leave votes on the holders, and further epochs in the map.
 	cluster.RunCommand("dev", "add-node")
 	cluster.Reload()
 	cluster.RunCommand("node", "wait")
 	cluster.RunCommand("repair", "status", "--wait")
+	g.settleFailedDelete(cluster, "checkpointed/settled")
 
 	// A stop writes a checkpoint. The kill comes before the next one, and leaves a log tail.
 	cluster.Stop()
 	cluster.Launch()
 	cluster.RunCommand("repair", "status", "--wait")
 	g.client = cluster.NewS3Client(0)
+	g.settleFailedDelete(cluster, "log/settled")
 	g.putConcurrently("loaded/")
 	g.writeObjects("log/")
 	g.putObject("later/overwritten", 3000)

@@ -31,6 +31,8 @@ type manifest struct {
 	// LifecycleRules and ConditionalKeys, which were written with a precondition, exist from version 2.
 	LifecycleRules  []types.LifecycleRule
 	ConditionalKeys []string
+	// CopyRunToken is that of the newest copy run, from version 4.
+	CopyRunToken string
 }
 
 // expectedObject has the body of generateBody(Seed, Size).

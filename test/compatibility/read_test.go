@@ -32,7 +32,10 @@ func runOnEachArchive(t *testing.T, test func(t *testing.T, path string)) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			test(t, path)
+		})
 	}
 }
 
@@ -87,6 +90,9 @@ func TestClusterServesEveryObject(t *testing.T) {
 		requireLatestStoreFormat(t, cluster)
 		requireObjects(t, client, &expected)
 		requireMirror(t, cluster, &expected)
+		if expected.CopyRunToken != "" {
+			require.Equal(t, expected.CopyRunToken, sendCopyRunRequest(t, cluster, http.MethodGet))
+		}
 		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
 			response, err := http.Head(cluster.Endpoints[0] + "/" + bucket + "/" + key)
 			require.NoError(t, err)

@@ -49,12 +49,18 @@ func startRelease(t *testing.T, version format.Version, options devclustertest.O
 	u := &upgrade{t: t, release: devclustertest.BuildCommit(t, releases[version].commit), current: devclustertest.BuildBinary(t), version: version}
 	options.Binary = u.release
 	u.Cluster = devclustertest.Start(t, options)
-	config, err := devcluster.ReadConfig(u.Directory)
-	require.NoError(t, err)
-	u.operator, err = control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, u.Directory).NewClientTLSConfig()})
-	require.NoError(t, err)
-	t.Cleanup(func() { u.operator.Close() })
+	u.operator = connectOperator(t, u.Cluster)
 	return u
+}
+
+// connectOperator returns an Operator of this checkout that lasts until the test ends.
+func connectOperator(t *testing.T, cluster *devclustertest.Cluster) *control.Operator {
+	config, err := devcluster.ReadConfig(cluster.Directory)
+	require.NoError(t, err)
+	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, cluster.Directory).NewClientTLSConfig()})
+	require.NoError(t, err)
+	t.Cleanup(func() { operator.Close() })
+	return operator
 }
 
 // runOnEachRelease passes test a cluster of each release that runs on its archive, and what that must serve.

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/tools/bench"
 	"ecstore/internal/tools/bench/report"
@@ -30,7 +31,7 @@ import (
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
-var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which takes about 4 minutes")
+var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which takes about 5 minutes")
 
 // configureLoad describes GETs, overwrites, tag updates and deletes of shared keys, which continue the history.
 func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) bench.Config {
@@ -105,6 +106,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		t.Skip("needs -rolling-upgrade")
 	}
 	u := startRelease(t, format.Version3, devclustertest.Options{Arguments: []string{"--proxies", "3", "--controls", "3", "--partitions", "8"}})
+	// The rehearsal revokes the key of the load, and does not know that the cluster then revokes another.
+	revokedKey, backupPath := u.createKey(u.release), filepath.Join(t.TempDir(), "backup")
+	u.repeatCommand(u.release, "control", "backup", backupPath)
+	processCount := len(u.Processes)
+	rehearsalBackupPath := u.rehearse(backupPath, u.AccessKey)
+	rehearsalProxy := *u.GetProcess("rehearsal-proxy")
+	u.Processes = u.Processes[:processCount]
+	u.RunCommand("repair", "status", "--wait")
+	u.repeatCommand(u.release, "key", "revoke", revokedKey.ID)
+
 	preload := u.configureLoad(0, 0)
 	preload.ResumeHistoryPath = ""
 	u.requirePassingRun(preload)
@@ -157,6 +168,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		require.Contains(t, output, "install the current release")
 	}
 
+	u.requireReleaseRefusesMember("control-2")
+
+	// The files of the rehearsal no longer change anything.
+	expectedKeys := u.repeatCommand(u.current, "key", "list", "--json")
+	u.Processes = append(u.Processes, rehearsalProxy)
+	u.replaceDirectory("proxy-1", rehearsalProxy.ID)
+	u.Restart("proxy-1")
+	u.restoreControlPlane(rehearsalBackupPath)
+	require.Equal(t, expectedKeys, u.RunCommand("key", "list", "--json"))
+	require.Equal(t, placement.StateActive, u.getNode("storage-0").State)
+	_, err = u.NewS3ClientWithKey(1, revokedKey.ID, revokedKey.Secret).ListBuckets(t.Context(), new(s3.ListBucketsInput))
+	require.ErrorContains(t, err, "InvalidAccessKeyId")
 	u.requireConditionsHonored(0, 1)
 	u.requireSharedBucket("from-new", 0, 1)
 	u.requireSharedBucket("from-old", 0, 1)

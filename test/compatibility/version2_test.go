@@ -94,8 +94,8 @@ func TestVersion2ArchiveHasCopiesAndBallots(t *testing.T) {
 }
 
 // runReleasedServer runs storage-0 of an extracted archive until it logs expectedMessage, and requires that it changes no file under root.
-func runReleasedServer(t *testing.T, directory, root, expectedMessage string) {
-	release, before := devclustertest.BuildCommit(t, releases[format.Version1].commit), readDirectoryTree(t, root)
+func runReleasedServer(t *testing.T, version format.Version, directory, root, expectedMessage string) {
+	release, before := devclustertest.BuildCommit(t, releases[version].commit), readDirectoryTree(t, root)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, release, "storage", "--name", "storage-0", "--dir", filepath.Join(directory, "storage-0"),
@@ -114,15 +114,21 @@ func runReleasedServer(t *testing.T, directory, root, expectedMessage string) {
 	require.True(t, maps.Equal(before, readDirectoryTree(t, root)), "the release changed a file under root=%q", root)
 }
 
+// moveStore replaces the store of storage-0 in the extracted archive at destination by that at source, and returns its path.
+func moveStore(t *testing.T, source, destination string) string {
+	store := filepath.Join(destination, "storage-0", "store")
+	require.NoError(t, os.RemoveAll(store))
+	require.NoError(t, os.Rename(filepath.Join(source, "storage-0", "store"), store))
+	return store
+}
+
 func TestReleaseRefusesVersion2Directories(t *testing.T) {
 	directory := extractVersion2Archive(t)
-	runReleasedServer(t, directory, directory, "map format 2 is not supported")
+	runReleasedServer(t, format.Version1, directory, directory, "map format 2 is not supported")
 
 	// With a map that it can read, the release gets as far as the store.
 	older := t.TempDir()
 	extractArchive(t, "testdata/format-1.tar.gz", older)
-	store := filepath.Join(older, "storage-0", "store")
-	require.NoError(t, os.RemoveAll(store))
-	require.NoError(t, os.Rename(filepath.Join(directory, "storage-0", "store"), store))
-	runReleasedServer(t, older, store, "unknown store format")
+	store := moveStore(t, directory, older)
+	runReleasedServer(t, format.Version1, older, store, "unknown store format")
 }

@@ -1,0 +1,112 @@
+package compatibility
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine"
+	"ecstore/internal/tools/devcluster/devclustertest"
+)
+
+const copyRunHeader = "X-Ecstore-Copy-Run"
+
+// sendCopyRunRequest returns the token of the newest copy run of the bucket. The method POST first starts another run.
+func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method string) (token string) {
+	const payloadHash = "UNSIGNED-PAYLOAD"
+	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Endpoints[0]+"/"+bucket+"?x-ecstore-copy-run", nil)
+	require.NoError(t, err)
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	options := cluster.NewS3Client(0).Options()
+	credentials, err := options.Credentials.Retrieve(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", options.Region, time.Now()))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	return response.Header.Get(copyRunHeader)
+}
+
+// settleFailedDelete replaces an object conditionally after a DELETE has failed with only its reservation, which stores a write floor.
+func (g *generator) settleFailedDelete(cluster *devclustertest.Cluster, key string) {
+	g.putObject(key, 1400)
+	failDelete(g.t, cluster, bucket, key, nil)
+	g.putObject(key, 1500, func(input *s3.PutObjectInput) { input.IfMatch = aws.String(g.Objects[key].ETag) })
+	g.ConditionalKeys = append(g.ConditionalKeys, key)
+}
+
+func extractVersion4Archive(t *testing.T) (directory string) {
+	t.Parallel()
+	directory = t.TempDir()
+	extractArchive(t, "testdata/format-4.tar.gz", directory)
+	return directory
+}
+
+func TestVersion4ArchiveHasItsElements(t *testing.T) {
+	disk, err := engine.Open(engine.Options{Directory: filepath.Join(extractVersion4Archive(t), "storage-0", "store")})
+	require.NoError(t, err)
+	defer disk.Close()
+	require.Equal(t, format.Version4, disk.GetFormat())
+	iterator, err := disk.NewKeyIterator("")
+	require.NoError(t, err)
+	found := map[string]bool{}
+	for item, isFound := iterator.Next(); isFound; item, isFound = iterator.Next() {
+		id, consensus := &item.State.State.ID, item.State.Consensus
+		_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
+		for element, isPresent := range map[string]bool{
+			"stored time": id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
+			"lineage":     dateWriter>>63 != 0,
+			"write floor": consensus != nil && !consensus.WriteFloor.IsZero(),
+		} {
+			if isPresent && strings.Contains(item.Key, "checkpointed/") {
+				found[element+" behind a checkpoint"] = true
+			} else if isPresent && strings.Contains(item.Key, "log/") {
+				found[element+" in the log tail"] = true
+			}
+		}
+	}
+	require.NoError(t, iterator.Close())
+	require.Len(t, found, 6, "%v", found)
+}
+
+func TestReleaseRefusesVersion4Directories(t *testing.T) {
+	directory := extractVersion4Archive(t)
+	runReleasedServer(t, format.Version3, directory, directory, "format 4 is not supported")
+
+	// With a map that it can read and the identity of that cluster, the release gets as far as the store.
+	older := t.TempDir()
+	extractArchive(t, releases[format.Version3].archivePath, older)
+	const identityPath = "storage-0/store/IDENTITY"
+	require.NoError(t, os.Rename(filepath.Join(older, identityPath), filepath.Join(directory, identityPath)))
+	store := moveStore(t, directory, older)
+	runReleasedServer(t, format.Version3, older, store, "unknown store format")
+}
+
+// requireReleaseRefusesMember requires that the release exits on the directory of an upgraded member, and leaves its database unchanged.
+func (u *upgrade) requireReleaseRefusesMember(name string) {
+	u.Terminate(name)
+	member := u.GetProcess(name)
+	database := filepath.Join(member.DataDirectory, "etcd")
+	before := readDirectoryTree(u.t, database)
+	ctx, cancel := context.WithTimeout(u.t.Context(), waitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, u.release, member.Argv[1:]...).CombinedOutput()
+	require.Error(u.t, err)
+	require.Contains(u.t, string(output), "ca.pem")
+	require.True(u.t, maps.Equal(before, readDirectoryTree(u.t, database)), "the release changed directory=%q", database)
+	u.Restart(name)
+}
