@@ -41,7 +41,7 @@ func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method st
 	return response.Header.Get(copyRunHeader)
 }
 
-// settleFailedDelete replaces an object conditionally after a DELETE has failed with only its reservation, which stores a write floor.
+// settleFailedDelete replaces an object conditionally after a DELETE has failed with only its reservation, which stores a write watermark.
 func (g *generator) settleFailedDelete(cluster *devclustertest.Cluster, key string) {
 	g.putObject(key, 1400)
 	failDelete(g.t, cluster, bucket, key, nil)
@@ -68,9 +68,9 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 		id, consensus := &item.State.State.ID, item.State.Consensus
 		_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
 		for element, isPresent := range map[string]bool{
-			"stored time": id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
-			"lineage":     dateWriter>>63 != 0,
-			"write floor": consensus != nil && !consensus.WriteFloor.IsZero(),
+			"stored time":     id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
+			"lineage":         dateWriter>>63 != 0,
+			"write watermark": consensus != nil && !consensus.WriteWatermark.IsZero(),
 		} {
 			if isPresent && strings.Contains(item.Key, "checkpointed/") {
 				found[element+" behind a checkpoint"] = true
