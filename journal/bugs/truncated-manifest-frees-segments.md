@@ -15,7 +15,7 @@ when a segment with live bytes is missing, the log tail lacks a marker, or the r
 | Rebuild after any unlisted checkpoint | An ordinary crash leaves one, and below format 3 a rebuilt server counts as empty |
 | Rebuild after any missing segment | It misses a log tail that was deleted as a whole |
 
-**Limit.** An older copy of the whole `index/` directory has no such table. Below format 3 it shows only as missing segments or state files.
+**Limit.** An older copy of the whole `index/` directory has no such table. Below format 3 it shows only as missing segments or state files, for which the server [rebuilds too](old-index-frees-segments.md).
 
 **Cost.** A start lists `index/`, and opens each unlisted table. A server that crashes within a checkpoint and also lacks a segment rebuilds needlessly.
 

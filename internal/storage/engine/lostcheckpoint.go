@@ -5,17 +5,25 @@ import (
 	"fmt"
 	"syscall"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/indexdb"
 	"ecstore/internal/storage/engine/logrecord"
 )
 
-// verifyUnlistedCheckpoint follows the replay. position is that of a checkpoint which the manifest does not list. If a crash has
-// preceded its commit, nothing was freed for it. Otherwise the manifest has lost its end, and the index lacks the copies of compaction.
-func (op *opener) verifyUnlistedCheckpoint(position logrecord.Position) error {
+// verifyCheckpointIsLatest follows the replay. It fails if segments may have been freed for a later checkpoint, because the opened
+// index then lacks the copies of compaction. unlisted is the position of a checkpoint which the manifest does not list, or nil.
+// If a crash has preceded the commit of that checkpoint, nothing was freed for it.
+func (op *opener) verifyCheckpointIsLatest(unlisted *logrecord.Position) error {
 	s := op.store
-	if len(s.space.missing) != 0 || s.recovery.MayLackMarkers || position.IsAfter(s.applied.Position) {
+	lacksSegments := len(s.space.missing) != 0 || s.recovery.MayLackMarkers
+	if unlisted != nil && (lacksSegments || unlisted.IsAfter(s.applied.Position)) {
 		return errors.New("its manifest lacks a checkpoint, and segments of the previous one are missing")
+	}
+	// Below format 3 there is no checkpointCopy, so only missing segments reveal an older copy of the whole index.
+	mayBeOldCopy := s.GetFormat() < format.Version3 && !s.recovery.IsNew && !op.isRebuilding
+	if mayBeOldCopy && lacksSegments && !s.isReadOnly() {
+		return errors.New("segments of its checkpoint are missing, so it may be an older copy")
 	}
 	return nil
 }

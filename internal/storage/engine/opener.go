@@ -114,10 +114,10 @@ func (op *opener) loadState() error {
 	if err != nil {
 		return err
 	}
-	if err := op.replayLog(); err != nil || unlisted == nil {
+	if err := op.replayLog(); err != nil {
 		return err
 	}
-	return op.verifyUnlistedCheckpoint(*unlisted)
+	return op.verifyCheckpointIsLatest(unlisted)
 }
 
 func (op *opener) loadSegments() error {
