@@ -79,7 +79,9 @@ with clients that take one round trip for each request and each probe, and fail 
 The 720 successes of the old design are out of reach, because they took no probe at all: an unconditional PUT has about half as many. Sharing does not help clients that are spread thinly over many proxies.
 Each proxy then probes for every base, and a request that loses four times has no probe left. Clients that need no condition on the previous version should send none.
 
-An earlier run, while the load fell from over 400, had 1 success and 249 fast 503s in the row of distant `If-Match: *` beside PUTs. Their cause was not recorded, and eight further runs did not repeat it.
+An earlier run, while the load fell from over 400, had 1 success and 249 fast 503s in the row of distant `If-Match: *` beside PUTs. Eight further runs did not repeat it.
+The symptom is that of [the wait for a running writer](settlement.md#a-bug-that-only-real-processes-showed), which was fixed at about that time: a distant PUT holds its reservation for a round trip, so the key always has one.
+In virtual time, the code before that fix gives 1 success and 352 fast 503s for this load, and the code after it gives none of those 503s.
 
 ## Tests
 

@@ -27,7 +27,7 @@ Its 50,000 seeds had passed. Reading the code for multipart uploads showed that 
 - A retry after C found a newer version, and concluded that it had taken effect just before it. The client got 200 for an object that never existed, and C's condition had not seen it.
 - A retry during C's ballot could commit between the check and C.
 
-The second prepare therefore stores a write floor for the key, and a version records the first timestamp of its lineage. A first plan had only the floor. A passed claim would then have been
+The second prepare therefore stores a write watermark for the key, and a version records the first timestamp of its lineage. A first plan had only the watermark. A passed claim would then have been
 indistinguishable from a published one, so the upload would have ended with `NoSuchUpload` and its parts been deleted.
 
 ## A bug that only real processes showed
@@ -68,12 +68,23 @@ Other programs kept the load average between 40 and 120 on 32 cores, so the medi
 
 The fourth row was slower in both runs. The simulator shows no difference there, so it should be measured again on an idle machine. No plain PUT failed in any run.
 
+With one of 16 servers killed, these are the keys that still refused conditional writes 30 s after an event. `node replace` ended the refusals within 7 s.
+
+| Event | Refusing keys |
+|---|---|
+| The client closes its connection directly after a PUT | 0 of 100 |
+| It closes 0 to 20 ms after it, over loopback | 9 of 100 |
+| The proxy gets SIGTERM while each key is written in a loop | 0 of 30 |
+| It gets SIGKILL | 0 of 30 |
+
+A client must leave between the start of the reservation and the answer to its probe, so the window grows with its round trip.
+
 ## The disk that returns
 
 All markers of F are on disks that were replaced. The 14 present servers lack them, so the settlement is right about everything that it can see. Then such a disk is put back.
 
 - After C's commit, F is an old version. Nothing happens.
-- Before that commit, the write floor keeps reads and repair from spreading F if five voters lack it. But a read that reaches only ten restarted servers, one of which has F, returns F. So can a slow read that has F among
+- Before that commit, the write watermark keeps reads and repair from spreading F if five voters lack it. But a read that reaches only ten restarted servers, one of which has F, returns F. So can a slow read that has F among
   its five votes, and then counts the markers of C for it. C follows although its condition was checked against B. C is pending on F too, so no acknowledged successor of F is replaced.
 - A retried completion cannot move above F. The same read of ten restarted servers makes F replace it, at any time until repair has removed the returned marker.
 
@@ -85,12 +96,16 @@ All markers of F are on disks that were replaced. The 14 present servers lack th
    one F and eight records, and must return F.
 4. The same replies arise if the write-back of step 3 has reached only one disk, that disk was replaced, C has succeeded, and the disk was put back beside one other rollback. The read must then not return F.
 
-Only a refusal or a ballot in step 3 avoids the contradiction, and a ballot needs 30 requests. An earlier form of this argument claimed that four records can also remain of a C that has succeeded. That is wrong, because the write floor is
+Only a refusal or a ballot in step 3 avoids the contradiction, and a ballot needs 30 requests. An earlier form of this argument claimed that four records can also remain of a C that has succeeded. That is wrong, because the write watermark is
 on all 14 servers, so any ten show it five times.
 
-That count allows a design with a refusal. A third prepare would store the floor, a server would refuse markers between the base and the floor, and a read would ignore a version that five servers refuse. The read of step 3 would get 503
+That count allows a design with a refusal. A third prepare would store the watermark, a server would refuse markers between the base and the watermark, and a read would ignore a version that five servers refuse. The read of step 3 would get 503
 while one of the other four servers is down. The design was not built: an unfinished change would then fail the read of a readable object, which promise 3 forbids, and every commit would need the rule that fences had. The present
 limit loses no acknowledged change, and needs an operator to put back a replaced disk. The argument is informal, and has not been checked by a model checker.
+
+**The retried completion is not such a limit.** Its first attempt began before F failed, and any PUT that overlaps a failed change can be replaced by it later, even without a replaced disk. The settlement of a retry gives more than
+the guarantees promise. It could give that after a returning disk too, if reads ignored F beside a write watermark without asking for five voters. The watermark also covers the base, so it would have to name the base, and follow a
+third prepare that excludes a late marker. That was not built.
 
 The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-expiry.md) are the same case, with a metadata update as F.
 

@@ -72,7 +72,7 @@ func TestOldDiskReplacesNoRetriedCompletion(t *testing.T) {
 	})
 }
 
-// This is the limit that the guarantees state. The replies equal those after an acknowledged DELETE and five rollbacks.
+// The guarantees allow this, because the completion began before the DELETE failed.
 func TestOldDiskReplacesARetriedCompletionIfNoServerVotes(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.decideWithoutCommit()
