@@ -54,13 +54,13 @@ func (s *operatorSession) checkServersAreUnused(ctx context.Context, nodes []pla
 	if _, err := s.ReadMap(ctx); !errors.Is(err, control.ErrNotInitialized) {
 		return cmp.Or(err, control.ErrAlreadyInitialized)
 	}
-	client := rpc.NewClient(rpc.ClientConfig{Name: "init", Credentials: s.credentials})
-	defer client.Close()
+	rpcClient := rpc.NewClient(rpc.ClientConfig{Name: "init", Credentials: s.credentials})
+	defer rpcClient.Close()
 	probes, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		probes.Go(func() error {
 			// No server has the ID 0.
-			_, err := client.GetPeer(0, node.Address).Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendPing(nil)))
+			_, err := rpcClient.GetPeer(0, node.Address).Exchange(ctx, rpc.LaneRepair, rpc.Bytes(wire.AppendPing(nil)))
 			if !errors.Is(err, rpc.ErrWrongNode) {
 				return nil
 			}

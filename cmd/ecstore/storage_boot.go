@@ -122,9 +122,9 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	s.metrics.MustRegister(server)
 	defer s.metrics.Unregister(server)
-	client := s.newRPCClient(ctx, rpc.ClientConfig{})
-	defer client.Close()
-	service, err := repair.Start(ctx, repair.Config{Node: node, Server: server, Client: client, Control: s.control, Timing: protocol.DefaultTiming})
+	rpcClient := s.newRPCClient(ctx, rpc.ClientConfig{})
+	defer rpcClient.Close()
+	service, err := repair.Start(ctx, repair.Config{Node: node, Server: server, Client: rpcClient, Control: s.control, Timing: protocol.DefaultTiming})
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	server.RegisterHandler(wire.MessageReserveNodeIDs, &nodeid.Registry{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
-	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(client, s.control.GetMap, s.credentials)})
+	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(rpcClient, s.control.GetMap, s.credentials)})
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)
 

@@ -17,7 +17,6 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
 	"ecstore/internal/object/objecttest"
-	"ecstore/internal/placement"
 )
 
 // testLog is a catalog log in memory.
@@ -84,13 +83,6 @@ func (c *testCluster) putInOutbox(buckets ...catalog.Bucket) error {
 func (l *testLog) storeVersion1Record(t *testing.T, key, content string) {
 	_, err := l.store.Put(object.PutRequest{Key: key, Body: strings.NewReader(content), Size: int64(len(content)), Finish: func(uint64) (string, error) { return "", nil }})
 	require.NoError(t, err)
-}
-
-// newDisconnectedClient returns a client that panics if it uses etcd.
-func newDisconnectedClient(log *mirror.Log, contents catalog.Contents) *Client {
-	client := &Client{log: log, readClocks: func() clockPair { return clockPair{} }}
-	client.state.Store(&state{clusterMap: &placement.Map{ClusterVersion: format.Latest}, catalog: contents})
-	return client
 }
 
 func TestRestoreKeepsTheChangesSinceTheBackup(t *testing.T) {

@@ -18,18 +18,18 @@ func (c *testCluster) startFromCache() (_ *Client, loseNextEntry func()) {
 	require.NoError(c.t, c.connect(directory, true).Close())
 	cached, err := readSnapshot(filepath.Join(directory, CacheFileName))
 	require.NoError(c.t, err)
-	client := newProbingClient(c.t, c.testLog)
+	client := newLogFollower(c.t.Context(), c.log, cached.catalog)
 	client.state.Store(cached)
 	return client, func() { c.lostKey.Store(object.FormatLogKey(cached.catalog.LogSequence + 1)) }
 }
 
 func TestUnfinishedEntryStopsOnlyListBuckets(t *testing.T) {
 	c := startLoggingCluster(t)
-	client, loseNextEntry := c.startFromCache()
+	replica, loseNextEntry := c.startFromCache()
 	loseNextEntry()
-	_, err := client.GetAccessKey(t.Context(), c.accessKey.ID)
+	_, err := replica.GetAccessKey(t.Context(), c.accessKey.ID)
 	require.NoError(t, err)
-	_, err = client.ListBuckets(t.Context())
+	_, err = replica.ListBuckets(t.Context())
 	require.ErrorIs(t, err, errCatalogUnconfirmed)
 }
 
@@ -46,10 +46,10 @@ func TestLookaheadPassesNoCompletedWithdrawal(t *testing.T) {
 			c := startLoggingCluster(t)
 			author := c.connect(t.TempDir(), true)
 			require.NoError(t, author.CreateBucket(t.Context(), bucket))
-			client, loseNextEntry := c.startFromCache()
+			replica, loseNextEntry := c.startFromCache()
 			require.NoError(t, withdrawAccess(c, author))
 			loseNextEntry()
-			_, err := client.GetBucket(t.Context(), bucket.Name)
+			_, err := replica.GetBucket(t.Context(), bucket.Name)
 			require.ErrorIs(t, err, errCatalogUnconfirmed)
 		})
 	}
@@ -67,10 +67,10 @@ func TestLookaheadPassesNoCompletedBucketChange(t *testing.T) {
 			c := startLoggingCluster(t)
 			author := c.connect(t.TempDir(), true)
 			require.NoError(t, author.CreateBucket(t.Context(), bucket))
-			client, loseNextEntry := c.startFromCache()
+			replica, loseNextEntry := c.startFromCache()
 			require.NoError(t, changeBucket(author))
 			loseNextEntry()
-			_, err := client.GetBucket(t.Context(), bucket.Name)
+			_, err := replica.GetBucket(t.Context(), bucket.Name)
 			require.ErrorIs(t, err, errCatalogUnconfirmed)
 		})
 	}

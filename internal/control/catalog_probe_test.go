@@ -13,16 +13,13 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/rpc"
 )
 
 // newProbingClient returns a proxy without a lease, whose copy has log_sequence=1 and the access keys "revoked" and "valid".
 func newProbingClient(t *testing.T, l *testLog) *Client {
 	contents := catalog.NewContents()
 	contents.LogSequence, contents.AccessKeys["revoked"], contents.AccessKeys["valid"] = 1, new(catalog.AccessKey), new(catalog.AccessKey)
-	client := newDisconnectedClient(l.log, contents)
-	client.lifetime, client.servers, client.readClocks = t.Context(), new(rpc.Client), readSystemClocks
-	return client
+	return newLogFollower(t.Context(), l.log, contents)
 }
 
 func (l *testLog) storeRevocation(t *testing.T, sequence int64) {
@@ -149,14 +146,13 @@ func TestListBucketsWithoutALeaseHasANewBucket(t *testing.T) {
 func TestListBucketsWithoutALogOmitsNoNewBucket(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, protocol.SlotCount)
-	client := newProbingClient(t, c.testLog)
-	client.state.Load().catalog.LogSequence = 0
+	replica := newLogFollower(t.Context(), c.log, catalog.NewContents())
 	require.NoError(t, c.InsertBucket(t.Context(), catalog.Bucket{Name: "new"}))
-	_, err := client.ListBuckets(t.Context())
+	_, err := replica.ListBuckets(t.Context())
 	require.ErrorIs(t, err, errNoLease)
 
 	require.NoError(t, c.flushChanges(t.Context(), c.log))
-	buckets, err := client.ListBuckets(t.Context())
+	buckets, err := replica.ListBuckets(t.Context())
 	require.NoError(t, err)
 	require.Len(t, buckets, 1)
 }

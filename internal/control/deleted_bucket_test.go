@@ -96,7 +96,9 @@ func TestRecreationOutlastsEveryCopyOfTheDeletedBucket(t *testing.T) {
 	c, ctx, first := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", ID: "FIRST"}
 	proxy := c.connect(t.TempDir(), true)
 	require.NoError(t, proxy.CreateBucket(ctx, first))
-	disconnected := newProbingClient(t, c.testLog)
+	contents := catalog.NewContents()
+	contents.LogSequence = 1
+	disconnected := newLogFollower(ctx, c.log, contents)
 	_, err := disconnected.GetBucket(ctx, first.Name)
 	require.NoError(t, err)
 	require.NoError(t, proxy.DeleteBucket(ctx, &first))

@@ -28,13 +28,13 @@ func TestRehearsalIsAnotherCluster(t *testing.T) {
 
 	directory, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, scratch.Backup(ctx, backup))
-	client, err := scratch.connect(ClientOptions{Directory: directory})
+	replica, err := scratch.connect(ClientOptions{Directory: directory})
 	require.NoError(t, err)
-	require.NoError(t, client.Close())
-	client, err = c.control.connect(ClientOptions{Directory: directory, Name: c.servers[0].node.Name})
+	require.NoError(t, replica.Close())
+	replica, err = c.control.connect(ClientOptions{Directory: directory, Name: c.servers[0].node.Name})
 	if err == nil {
-		defer client.Close()
-		err = client.WaitForMismatch(ctx)
+		defer replica.Close()
+		err = replica.WaitForMismatch(ctx)
 	}
 	require.ErrorIs(t, err, errClusterMismatch)
 	c.control.restartIn(t.TempDir())

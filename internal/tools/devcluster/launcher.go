@@ -160,12 +160,12 @@ func AddNodes(ctx context.Context, directory string, count int) ([]clusterfile.P
 
 // registerNodes adds count nodes to the map and returns their processes, not yet started.
 func (c *Config) registerNodes(ctx context.Context, count int) ([]clusterfile.Process, error) {
-	operator, err := c.newOperator()
+	clusterOperator, err := c.newOperator()
 	if err != nil {
 		return nil, err
 	}
-	defer operator.Close()
-	m, err := operator.ReadMap(ctx)
+	defer clusterOperator.Close()
+	m, err := clusterOperator.ReadMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func (c *Config) registerNodes(ctx context.Context, count int) ([]clusterfile.Pr
 	if err := checkPorts(processes); err != nil {
 		return nil, err
 	}
-	_, err = operator.ChangeNodes(ctx, control.NodeChanges{Add: nodes})
+	_, err = clusterOperator.ChangeNodes(ctx, control.NodeChanges{Add: nodes})
 	return processes, err
 }
 
