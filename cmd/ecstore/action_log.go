@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 )
 
 // formatCommand omits the flags of newOperatorCommand. No operator command takes a secret as an argument.
@@ -28,7 +28,7 @@ func formatCommand(command *cobra.Command) string {
 // recordAction follows a change that has succeeded, so its own failure is only a warning.
 func (s *operatorSession) recordAction(ctx context.Context, subjects ...string) {
 	host, _ := os.Hostname() // An empty name is still worth the log line.
-	action := control.Action{Command: s.commandLine, User: cmp.Or(os.Getenv("SUDO_USER"), os.Getenv("USER")), Host: host, Subject: strings.Join(subjects, ",")}
+	action := operator.Action{Command: s.commandLine, User: cmp.Or(os.Getenv("SUDO_USER"), os.Getenv("USER")), Host: host, Subject: strings.Join(subjects, ",")}
 	if err := s.RecordAction(context.WithoutCancel(ctx), action); err != nil {
 		fmt.Fprintln(s.errorOutput, "The command has taken effect, but may be missing from the control plane's log:", err)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 )
 
 func newBucketCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func newBucketCommand() *cobra.Command {
 }
 
 func listBuckets(ctx context.Context, s *operatorSession, _ []string) error {
-	answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithUsage: true})
+	answer, err := s.QueryHealth(ctx, s.credentials, operator.HealthQuery{WithUsage: true})
 	if err != nil {
 		return err
 	}

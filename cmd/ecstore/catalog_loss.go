@@ -3,11 +3,11 @@ package main
 import (
 	"fmt"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 )
 
 // printCatalogLoss precedes the confirmation of `repair accept-loss`. loss may be nil.
-func printCatalogLoss(s *operatorSession, loss *control.CatalogLoss) {
+func printCatalogLoss(s *operatorSession, loss *operator.CatalogLoss) {
 	if loss == nil {
 		return
 	}
@@ -17,7 +17,7 @@ func printCatalogLoss(s *operatorSession, loss *control.CatalogLoss) {
 }
 
 // printSkippedEntries must also run if a later step has failed, because a repetition of the command no longer knows the entries. loss may be nil.
-func printSkippedEntries(s *operatorSession, loss *control.CatalogLoss) {
+func printSkippedEntries(s *operatorSession, loss *operator.CatalogLoss) {
 	if loss == nil || !loss.IsAccepted {
 		return
 	}

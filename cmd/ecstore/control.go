@@ -6,21 +6,21 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/member"
 	"ecstore/internal/placement"
 	"ecstore/internal/rpc"
 )
 
 func newControlCommand() *cobra.Command {
-	var options control.ServerOptions
+	var options member.Options
 	command := new(process).newCommand("control", "Run a member of the control plane, or administer the control plane", func(ctx context.Context, p *process) error {
 		options.Name, options.Directory, options.Address, options.Credentials = p.name, p.directory, p.listenAddress, p.credentials
 		options.OpenLog = func(getMap func() *placement.Map) (*mirror.Log, func()) {
 			client := rpc.NewClient(rpc.ClientConfig{ClusterID: getMap().ClusterID, Name: p.name, Credentials: p.credentials})
 			return openCatalogLog(client, getMap, p.credentials), func() { client.Close() }
 		}
-		server, err := control.StartServer(ctx, options)
+		server, err := member.StartServer(ctx, options)
 		if err != nil {
 			return err
 		}

@@ -19,9 +19,9 @@ import (
 
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/base/security"
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -96,7 +96,7 @@ func TestOperatorCommandsReportAndChangeTheCluster(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devclustertest.Options{})
 	putTestObjects(t, cluster.NewS3Client(0))
-	require.Equal(t, health.StateOK, runJSONCommand[control.ClusterStatus](t, cluster, "status").Health)
+	require.Equal(t, health.StateOK, runJSONCommand[operator.ClusterStatus](t, cluster, "status").Health)
 	require.Contains(t, cluster.RunCommand("node", "list"), "storage-13")
 	cluster.RunCommand("repair", "throttle", "5MiB")
 	require.Contains(t, cluster.RunCommand("repair", "status"), "5.0 MiB/s")
@@ -128,7 +128,7 @@ func TestOperatorCommandsReportAndChangeTheCluster(t *testing.T) {
 
 	cluster.RunCommand("node", "ok-to-stop", "storage-0", "--rack", "rack-1")
 	cluster.Kill("storage-5")
-	require.Equal(t, health.StateDegraded, runJSONCommand[control.ClusterStatus](t, cluster, "status").Health)
+	require.Equal(t, health.StateDegraded, runJSONCommand[operator.ClusterStatus](t, cluster, "status").Health)
 	require.Contains(t, runFailingCommand(t, "node", "ok-to-stop", "storage-0", "--rack", "rack-1", "--dir", cluster.Directory), "storage-5")
 	require.Contains(t, runFailingCommand(t, "node", "ok-to-stop", "--rack", "rack-99", "--dir", cluster.Directory), "no node has the rack")
 }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control"
+	"ecstore/internal/control/client"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
@@ -27,7 +29,7 @@ func newInitCommand() *cobra.Command {
 		if err := s.checkServersAreUnused(ctx, nodes); err != nil {
 			return err
 		}
-		key := control.GenerateAccessKey("created by ecstore init")
+		key := operator.GenerateAccessKey("created by ecstore init")
 		m, err := s.Initialize(ctx, nodes, partitionCount, key)
 		if err != nil {
 			return err
@@ -65,7 +67,7 @@ func (s *operatorSession) checkServersAreUnused(ctx context.Context, nodes []pla
 				return nil
 			}
 			return fmt.Errorf("server %q at %s belongs to an existing cluster: recover that with `ecstore control restore` from a backup or a proxy's %s, "+
-				"or stop its processes and empty their directories first", node.Name, node.Address, control.CacheFileName)
+				"or stop its processes and empty their directories first", node.Name, node.Address, client.CacheFileName)
 		})
 	}
 	return probes.Wait()

@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/security"
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
@@ -33,7 +33,7 @@ func newKeyCommand() *cobra.Command {
 }
 
 func newKeyCreateCommand() *cobra.Command {
-	key := control.GenerateAccessKey("")
+	key := operator.GenerateAccessKey("")
 	var expiry string
 	var command *cobra.Command
 	command = newOperatorCommand("create", "Create an access key and print its secret", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) (err error) {
@@ -159,7 +159,7 @@ func (s *operatorSession) useStore(ctx context.Context, use func(object.Store) e
 // operatorStore is a store whose map a long scan can refresh.
 type operatorStore struct {
 	object.Store
-	control.MapRefresher
+	operator.MapRefresher
 }
 
 // openCatalogLog returns the catalog's log for a process that is not a proxy.

@@ -16,9 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
@@ -142,7 +142,7 @@ func newListUnreadableCommand() *cobra.Command {
 
 // printUnreadable prints as it goes, because the list can have millions of lines.
 // A pipeline deletes before it sees the exit status, so recoverable keys are omitted unless includeRecoverable is set.
-func printUnreadable(s *operatorSession, keys iter.Seq2[control.UnreadableKey, error], includeRecoverable bool) error {
+func printUnreadable(s *operatorSession, keys iter.Seq2[operator.UnreadableKey, error], includeRecoverable bool) error {
 	var count, omittedCount int
 	var recoveryStep string
 	abandonedServers := map[string]bool{}
@@ -189,7 +189,7 @@ func newAcceptLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var loss *control.Loss
+		var loss *operator.Loss
 		err = s.useRemainingServers(ctx, silent, func(store object.Store) (err error) {
 			loss, err = s.FindLoss(ctx, s.credentials, store, silent)
 			if err != nil {
@@ -238,7 +238,7 @@ func newAcceptLossCommand() *cobra.Command {
 
 // formatAcceptedLoss names the next steps. A lost object keeps the former holders of its partition in use,
 // so its deletion has to precede `node safe-to-destroy`.
-func formatAcceptedLoss(loss *control.Loss) string {
+func formatAcceptedLoss(loss *operator.Loss) string {
 	message := "The loss is accepted. Overwrite or delete the objects of `ecstore object list-unreadable`."
 	if len(loss.SkippedPartitions) > 0 {
 		message = fmt.Sprintf("The loss is accepted, except in %d skipped partitions. For example, %s. Then repeat this command.", len(loss.SkippedPartitions), loss.SkipReason)
@@ -249,7 +249,7 @@ func formatAcceptedLoss(loss *control.Loss) string {
 	return message
 }
 
-func printDependentObjects(s *operatorSession, loss *control.Loss) {
+func printDependentObjects(s *operatorSession, loss *operator.Loss) {
 	if loss.DependentObjects == 0 {
 		return
 	}
@@ -260,7 +260,7 @@ func printDependentObjects(s *operatorSession, loss *control.Loss) {
 	}
 }
 
-func confirmLoss(ctx context.Context, s *operatorSession, loss *control.Loss) error {
+func confirmLoss(ctx context.Context, s *operatorSession, loss *operator.Loss) error {
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
 		"Writes that only those disks knew of will be lost. If such a disk can still be read, start its server first: afterwards it must never run on its old directory.\n",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))

@@ -6,16 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/read"
 )
 
 func TestListUnreadableOmitsRecoverableObjects(t *testing.T) {
-	listKeys := func(yield func(control.UnreadableKey, error) bool) {
-		if yield(control.UnreadableKey{Key: "tiles/intact", RecoveryStep: "start storage-1"}, nil) {
-			yield(control.UnreadableKey{Key: "tiles/lost", AbandonedServers: []string{"storage-2"}}, nil)
+	listKeys := func(yield func(operator.UnreadableKey, error) bool) {
+		if yield(operator.UnreadableKey{Key: "tiles/intact", RecoveryStep: "start storage-1"}, nil) {
+			yield(operator.UnreadableKey{Key: "tiles/lost", AbandonedServers: []string{"storage-2"}}, nil)
 		}
 	}
 	var output, errorOutput strings.Builder
@@ -76,12 +76,12 @@ func TestIntactLargeObjectConfirmsNoRefusal(t *testing.T) {
 }
 
 func TestAcceptLossAdvisesDeletionBeforeSafeToDestroy(t *testing.T) {
-	message := formatAcceptedLoss(&control.Loss{DependentObjects: 1, RequiredServers: []string{"storage-0"}})
+	message := formatAcceptedLoss(&operator.Loss{DependentObjects: 1, RequiredServers: []string{"storage-0"}})
 	require.Regexp(t, "Overwrite or delete .* afterwards until `ecstore node safe-to-destroy storage-0`", message)
 }
 
 func TestAcceptLossAdvisesNoDeletionAfterSkippingPartitions(t *testing.T) {
-	message := formatAcceptedLoss(&control.Loss{SkippedPartitions: []protocol.PartitionID{3}, SkipReason: "start storage-1"})
+	message := formatAcceptedLoss(&operator.Loss{SkippedPartitions: []protocol.PartitionID{3}, SkipReason: "start storage-1"})
 	require.Contains(t, message, "start storage-1")
 	require.NotContains(t, message, "delete")
 }

@@ -13,6 +13,7 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 )
 
@@ -43,7 +44,7 @@ func completeNodeField(getValue func(placement.Node) string) cobra.CompletionFun
 
 func newNodeListCommand() *cobra.Command {
 	return newOperatorCommand("list", "List the storage servers", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithProxies: true})
+		answer, err := s.QueryHealth(ctx, s.credentials, operator.HealthQuery{WithProxies: true})
 		if err != nil {
 			return err
 		}
@@ -71,7 +72,7 @@ func writeNodeTable(w io.Writer, nodes []health.Node) {
 }
 
 // newNodeChangeCommand returns a command that applies a change and, with --wait, follows the moves.
-func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalArgs, getChanges func(names []string) (control.NodeChanges, error)) *cobra.Command {
+func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalArgs, getChanges func(names []string) (operator.NodeChanges, error)) *cobra.Command {
 	var wait bool
 	command := newMembershipCommand(use, short, validateArguments, func(ctx context.Context, s *operatorSession, names []string) error {
 		changes, err := getChanges(names)
@@ -97,7 +98,7 @@ func newNodeWaitCommand() *cobra.Command {
 }
 
 func waitForMembership(ctx context.Context, s *operatorSession, _ []string) error {
-	answer, err := s.waitWithProgress(ctx, "Moving slots", control.HealthQuery{WithMembership: true}, func(answer *control.HealthAnswer) int64 {
+	answer, err := s.waitWithProgress(ctx, "Moving slots", operator.HealthQuery{WithMembership: true}, func(answer *operator.HealthAnswer) int64 {
 		return int64(answer.RemainingSlots)
 	})
 	if err != nil {
@@ -111,16 +112,16 @@ func newNodeAddCommand() *cobra.Command {
 	var node placement.Node
 	var nodesFile string
 	command := newNodeChangeCommand("add (NAME --address A --admin-address A | --nodes-file FILE)", "Add storage servers and move slots to them",
-		cobra.MaximumNArgs(1), func(names []string) (control.NodeChanges, error) {
+		cobra.MaximumNArgs(1), func(names []string) (operator.NodeChanges, error) {
 			if (len(names) == 0) == (nodesFile == "") {
-				return control.NodeChanges{}, errNameOrNodesFile
+				return operator.NodeChanges{}, errNameOrNodesFile
 			}
 			if nodesFile != "" {
 				nodes, err := readNodesFile(nodesFile)
-				return control.NodeChanges{Add: nodes}, err
+				return operator.NodeChanges{Add: nodes}, err
 			}
 			node.Name = names[0]
-			return control.NodeChanges{Add: []placement.Node{node}}, nil
+			return operator.NodeChanges{Add: []placement.Node{node}}, nil
 		})
 	addNodeFlags(command, &node)
 	command.Flags().StringVar(&nodesFile, "nodes-file", "", "JSON array of nodes, as for init")
@@ -140,14 +141,16 @@ func addNodeFlags(command *cobra.Command, node *placement.Node) {
 
 func newNodeDrainCommand() *cobra.Command {
 	command := newNodeChangeCommand("drain NAME...", "Copy the slots of working servers to others, then remove the servers",
-		cobra.MinimumNArgs(1), func(names []string) (control.NodeChanges, error) { return control.NodeChanges{Drain: names}, nil })
+		cobra.MinimumNArgs(1), func(names []string) (operator.NodeChanges, error) { return operator.NodeChanges{Drain: names}, nil })
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }
 
 func newCancelDrainCommand() *cobra.Command {
 	command := newNodeChangeCommand("cancel-drain NAME...", "Make draining servers active again",
-		cobra.MinimumNArgs(1), func(names []string) (control.NodeChanges, error) { return control.NodeChanges{CancelDrain: names}, nil })
+		cobra.MinimumNArgs(1), func(names []string) (operator.NodeChanges, error) {
+			return operator.NodeChanges{CancelDrain: names}, nil
+		})
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }
@@ -155,8 +158,8 @@ func newCancelDrainCommand() *cobra.Command {
 func newNodeReplaceCommand() *cobra.Command {
 	var successor placement.Node
 	command := newNodeChangeCommand("replace NAME... [--with NAME --address A --admin-address A]", "Remove failed servers now and rebuild their slots on others",
-		cobra.MinimumNArgs(1), func(names []string) (control.NodeChanges, error) {
-			changes := control.NodeChanges{Remove: names}
+		cobra.MinimumNArgs(1), func(names []string) (operator.NodeChanges, error) {
+			changes := operator.NodeChanges{Remove: names}
 			if successor.Name != "" {
 				changes.Add = []placement.Node{successor}
 			}

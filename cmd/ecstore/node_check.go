@@ -6,26 +6,26 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 )
 
 func newOKToStopCommand() *cobra.Command {
-	query := control.HealthQuery{Stop: new(health.Selection), WithProxies: true}
+	query := operator.HealthQuery{Stop: new(health.Selection), WithProxies: true}
 	command := newNodeCheckCommand("ok-to-stop", "Exit with 0 if the servers can stop now without making an object unavailable", "stop", &query, query.Stop)
 	command.Flags().IntVar(&query.MaxUnavailable, "max-unavailable", protocol.ToleratedLossCount, "unavailable servers to allow per partition; 3 or 4 also require that repair is idle")
 	return command
 }
 
 func newSafeToDestroyCommand() *cobra.Command {
-	query := control.HealthQuery{Destroy: new(health.Selection)}
+	query := operator.HealthQuery{Destroy: new(health.Selection)}
 	return newNodeCheckCommand("safe-to-destroy", "Exit with 0 if no object depends on the disks of the servers", "destroy", &query, query.Destroy)
 }
 
 // newNodeCheckCommand returns a command that fills in selection, which is part of query, and fails on a refusal.
-func newNodeCheckCommand(name, short, action string, query *control.HealthQuery, selection *health.Selection) *cobra.Command {
+func newNodeCheckCommand(name, short, action string, query *operator.HealthQuery, selection *health.Selection) *cobra.Command {
 	command := newOperatorCommand(name+" [NAME...]", short, cobra.ArbitraryArgs, func(ctx context.Context, s *operatorSession, names []string) error {
 		selection.Names = names
 		answer, err := s.QueryHealth(ctx, s.credentials, *query)

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 )
 
@@ -25,7 +25,7 @@ func newNodeUpdateCommand() *cobra.Command {
 	var nodesFile string
 	var command *cobra.Command
 	command = newNodeChangeCommand("update (NAME [--address A] [--weight W] ... | --nodes-file FILE)", "Change the addresses, failure domains or weights of servers, which keep their data",
-		cobra.MaximumNArgs(1), func(names []string) (changes control.NodeChanges, err error) {
+		cobra.MaximumNArgs(1), func(names []string) (changes operator.NodeChanges, err error) {
 			sources := []placement.Node{flagValues}
 			switch {
 			case (len(names) == 0) == (nodesFile == ""):
@@ -36,7 +36,7 @@ func newNodeUpdateCommand() *cobra.Command {
 				sources[0].Name = names[0]
 			}
 			for _, source := range sources {
-				changes.Update = append(changes.Update, control.NodeUpdate{Name: source.Name, Apply: func(node *placement.Node) {
+				changes.Update = append(changes.Update, operator.NodeUpdate{Name: source.Name, Apply: func(node *placement.Node) {
 					for _, field := range updatableFields {
 						if nodesFile != "" || command.Flags().Changed(field.flagName) {
 							field.copyField(node, &source)

@@ -14,12 +14,13 @@ import (
 
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/tools/devcluster"
 )
 
 // operatorSession is the connection and the output of one operator command.
 type operatorSession struct {
-	*control.Operator
+	*operator.Operator
 	// credentials also authenticate RPC to storage servers.
 	credentials *security.Credentials
 	output      io.Writer
@@ -78,7 +79,7 @@ func connectOperator(directory, controlList, secretFile string) (*operatorSessio
 	if err != nil {
 		return nil, err
 	}
-	operator, err := control.NewOperator(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
+	operator, err := operator.New(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
+	"ecstore/internal/control/client"
 	"ecstore/internal/rpc"
 )
 
@@ -40,7 +41,7 @@ type process struct {
 	faultFile        string
 	// faults is nil without --fault-file.
 	faults  *fault.Injector
-	control *control.Client
+	control *client.Client
 	// beforeListen is nil except for a disk of a storage host.
 	beforeListen func()
 
@@ -77,7 +78,7 @@ func withDataPath(withCatalog bool, serve serveFunc) serveFunc {
 		}
 		defer p.faults.Close()
 		access := control.Access{Endpoints: p.controlEndpoints, TLS: p.credentials.NewClientTLSConfig()}
-		if p.control, err = control.Connect(ctx, control.ClientOptions{Access: access, Directory: p.directory, WithCatalog: withCatalog, Name: p.name}); err != nil {
+		if p.control, err = client.Connect(ctx, client.Options{Access: access, Directory: p.directory, WithCatalog: withCatalog, Name: p.name}); err != nil {
 			return err
 		}
 		defer p.control.Close()

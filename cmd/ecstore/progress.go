@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"ecstore/internal/control"
-
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
+
+	"ecstore/internal/control/operator"
 )
 
 const progressPollInterval = time.Second
@@ -17,7 +17,7 @@ const progressPollInterval = time.Second
 // waitWithProgress repeats query until countRemaining returns 0, and fails once waiting cannot help. On a
 // terminal it draws a bar whose total is the highest count so far. Interrupting the wait does not stop the
 // work in the cluster.
-func (s *operatorSession) waitWithProgress(ctx context.Context, label string, query control.HealthQuery, countRemaining func(*control.HealthAnswer) int64) (*control.HealthAnswer, error) {
+func (s *operatorSession) waitWithProgress(ctx context.Context, label string, query operator.HealthQuery, countRemaining func(*operator.HealthAnswer) int64) (*operator.HealthAnswer, error) {
 	query.WithBlockingReason = true
 	container := mpb.New(mpb.WithOutput(s.errorOutput), mpb.WithWidth(50))
 	defer container.Wait()

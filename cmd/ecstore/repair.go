@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 )
 
 func newRepairCommand() *cobra.Command {
@@ -21,12 +22,12 @@ func newRepairCommand() *cobra.Command {
 func newRepairStatusCommand() *cobra.Command {
 	var wait bool
 	command := newOperatorCommand("status", "Show the repair backlog and the servers that have one", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		var answer *control.HealthAnswer
+		var answer *operator.HealthAnswer
 		var err error
 		if wait {
 			answer, err = waitForRepair(ctx, s)
 		} else {
-			answer, err = s.QueryHealth(ctx, s.credentials, control.HealthQuery{})
+			answer, err = s.QueryHealth(ctx, s.credentials, operator.HealthQuery{})
 		}
 		if err != nil {
 			return err
@@ -37,13 +38,13 @@ func newRepairStatusCommand() *cobra.Command {
 	return command
 }
 
-func waitForRepair(ctx context.Context, s *operatorSession) (*control.HealthAnswer, error) {
-	return s.waitWithProgress(ctx, "Repairing keys", control.HealthQuery{}, func(answer *control.HealthAnswer) int64 {
+func waitForRepair(ctx context.Context, s *operatorSession) (*operator.HealthAnswer, error) {
+	return s.waitWithProgress(ctx, "Repairing keys", operator.HealthQuery{}, func(answer *operator.HealthAnswer) int64 {
 		return answer.Status.UnsettledKeys + int64(answer.Status.DegradedPartitions)
 	})
 }
 
-func printRepairStatus(s *operatorSession, answer *control.HealthAnswer) error {
+func printRepairStatus(s *operatorSession, answer *operator.HealthAnswer) error {
 	summary, settings := answer.Status.Summary, answer.Status.Settings
 	pendingNodes := slices.DeleteFunc(answer.Nodes, func(node health.Node) bool {
 		return node.Slots == 0 || node.Condition == health.ConditionUp && node.Status.UnsettledKeys == 0
@@ -100,7 +101,7 @@ func newScrubCommand() *cobra.Command {
 		if !wait {
 			return s.printMessage(result, "Requested scrub %d.", settings.ScrubGeneration)
 		}
-		if _, err := s.waitWithProgress(ctx, "Scrubbing servers", control.HealthQuery{}, countUnscrubbedNodes); err != nil {
+		if _, err := s.waitWithProgress(ctx, "Scrubbing servers", operator.HealthQuery{}, countUnscrubbedNodes); err != nil {
 			return err
 		}
 		if _, err := waitForRepair(ctx, s); err != nil {
@@ -113,7 +114,7 @@ func newScrubCommand() *cobra.Command {
 }
 
 // countUnscrubbedNodes follows a scrub that is requested later, because that replaces the earlier one.
-func countUnscrubbedNodes(answer *control.HealthAnswer) (count int64) {
+func countUnscrubbedNodes(answer *operator.HealthAnswer) (count int64) {
 	for _, node := range answer.Nodes {
 		if node.Slots > 0 && (node.Status == nil || node.Status.ScrubGeneration != answer.Status.Settings.ScrubGeneration) {
 			count++

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 )
 
 func newStatusCommand() *cobra.Command {
 	return newOperatorCommand("status", "Show the health of the cluster", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		answer, err := s.QueryHealth(ctx, s.credentials, control.HealthQuery{WithControlPlane: true, WithProxies: true})
+		answer, err := s.QueryHealth(ctx, s.credentials, operator.HealthQuery{WithControlPlane: true, WithProxies: true})
 		if err != nil {
 			return err
 		}
@@ -23,14 +23,14 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-func writeStatus(w io.Writer, s *control.ClusterStatus) {
+func writeStatus(w io.Writer, s *operator.ClusterStatus) {
 	fmt.Fprintf(w, "Health:\t%s\n", s.Health)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "Warning:\t%s\n", problem.Message)
 	}
 	fmt.Fprintf(w, "Cluster:\t%s, map version %d\n", s.ClusterID, s.MapVersion)
 	fmt.Fprintf(w, "Version:\t%s\n", s.Upgrade)
-	reachable := slices.DeleteFunc(slices.Clone(s.ControlMembers), func(member control.Member) bool { return !member.Reachable })
+	reachable := slices.DeleteFunc(slices.Clone(s.ControlMembers), func(member operator.Member) bool { return !member.Reachable })
 	fmt.Fprintf(w, "Control:\t%d of %d members reachable\n", len(reachable), len(s.ControlMembers))
 	var conditions []string
 	for _, condition := range slices.Backward(health.Conditions) {

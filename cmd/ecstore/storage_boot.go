@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/control"
+	"ecstore/internal/control/client"
 	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
 	"ecstore/internal/placement"
@@ -140,7 +140,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	server.RegisterHandler(wire.MessageReserveNodeIDs, &nodeid.Registry{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
-	expiry := service.NewExpiry(control.RuleSource{Client: s.control, Log: openCatalogLog(rpcClient, s.control.GetMap, s.credentials)})
+	expiry := service.NewExpiry(client.RuleSource{Client: s.control, Log: openCatalogLog(rpcClient, s.control.GetMap, s.credentials)})
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)
 

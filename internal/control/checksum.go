@@ -13,19 +13,19 @@ import (
 // From cluster version 3 on, the JSON objects that hold the catalog end with a member "checksum". It is the CRC-32 of the
 // etcd key, if any, and of the object without that member. A reader takes a damaged member name for an unknown field.
 const (
-	checksumPrefix       = `,"checksum":"`
-	checksumSuffixLength = len(checksumPrefix + `01234567"}`)
+	ChecksumPrefix       = `,"checksum":"`
+	checksumSuffixLength = len(ChecksumPrefix + `01234567"}`)
 )
 
 var errChecksumMismatch = errors.New("the content does not match its checksum")
 
 func formatChecksumSuffix(key, content []byte) string {
-	return fmt.Sprintf(`%s%08x"}`, checksumPrefix, crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, content))
+	return fmt.Sprintf(`%s%08x"}`, ChecksumPrefix, crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, content))
 }
 
-// encodeWithChecksum requires that value encodes as an object with at least one member.
-func encodeWithChecksum(key string, value any, clusterVersion format.Version) string {
-	content := encodeJSON(value)
+// EncodeWithChecksum requires that value encodes as an object with at least one member.
+func EncodeWithChecksum(key string, value any, clusterVersion format.Version) string {
+	content := EncodeJSON(value)
 	if clusterVersion < format.Version3 {
 		return content
 	}
@@ -35,7 +35,7 @@ func encodeWithChecksum(key string, value any, clusterVersion format.Version) st
 // removeChecksum verifies the checksum of data, if it has one, and returns the rest.
 func removeChecksum(key, data []byte) ([]byte, error) {
 	offset := len(data) - checksumSuffixLength
-	if offset < 0 || !bytes.HasPrefix(data[offset:], []byte(checksumPrefix)) {
+	if offset < 0 || !bytes.HasPrefix(data[offset:], []byte(ChecksumPrefix)) {
 		return data, nil
 	}
 	content := append(slices.Clip(data[:offset]), '}')

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// maxValueSize exceeds the full encoding of a map with placement.MaxPartitionCount partitions,
+	// MaxValueSize exceeds the full encoding of a map with placement.MaxPartitionCount partitions,
 	// twice: a transaction holds the map and its delta.
-	maxValueSize = 10 << 20
+	MaxValueSize = 10 << 20
 	// maxUpdateAttempts bounds the retries of a read-modify-write that loses to other writers.
 	maxUpdateAttempts = 100
 	// keepAliveInterval is gRPC's minimum. Requests go to the members in turn, so a member that hangs
@@ -30,10 +30,10 @@ const (
 	keepAliveInterval = 10 * time.Second
 	// leaderRetryDelay spaces the attempts of a request that members without a leader refuse.
 	leaderRetryDelay = 100 * time.Millisecond
-	// maxProxyRetryDelay lets a proxy reach a restored control plane well within uploadPeriodSeconds.
-	maxProxyRetryDelay = 1500 * time.Millisecond
-	// peerScheme begins every URL of a member.
-	peerScheme = "https://"
+	// MaxProxyRetryDelay lets a proxy reach a restored control plane well within UploadPeriodSeconds.
+	MaxProxyRetryDelay = 1500 * time.Millisecond
+	// PeerScheme begins every URL of a member.
+	PeerScheme = "https://"
 )
 
 // Access tells a process how to reach the control plane.
@@ -43,29 +43,29 @@ type Access struct {
 	TLS       *tls.Config
 	// Credentials authenticate RPC to the storage servers. Only an Operator that restores or changes membership needs them.
 	Credentials *security.Credentials
-	// getMap, if set, returns the map of the process, or nil before it has one.
-	getMap func() *placement.Map
-	// isProxy shortens the delay before a reconnection.
-	isProxy bool
+	// GetMap, if set, returns the map of the process, or nil before it has one.
+	GetMap func() *placement.Map
+	// IsProxy shortens the delay before a reconnection.
+	IsProxy bool
 }
 
-// database holds the etcd operations that Client, Operator and the controller share.
-type database struct {
-	etcd *clientv3.Client
+// Database holds the etcd operations that Client, Operator and the controller share.
+type Database struct {
+	Etcd *clientv3.Client
 }
 
-// dialDatabase does not wait for a connection.
-func dialDatabase(access Access) (database, error) {
+// Dial does not wait for a connection.
+func Dial(access Access) (Database, error) {
 	retry := backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.5, MaxDelay: 10 * time.Second}
-	if access.isProxy {
-		retry.MaxDelay = maxProxyRetryDelay
+	if access.IsProxy {
+		retry.MaxDelay = MaxProxyRetryDelay
 	}
 	etcd, err := clientv3.New(clientv3.Config{
 		Endpoints:            access.Endpoints,
 		TLS:                  access.TLS,
 		DialKeepAliveTime:    keepAliveInterval,
-		DialKeepAliveTimeout: requestTimeout,
-		MaxCallSendMsgSize:   maxValueSize,
+		DialKeepAliveTimeout: RequestTimeout,
+		MaxCallSendMsgSize:   MaxValueSize,
 		Logger:               zap.NewNop(),
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
@@ -76,9 +76,9 @@ func dialDatabase(access Access) (database, error) {
 		},
 	})
 	if err != nil {
-		return database{}, fmt.Errorf("connect to control plane %v: %w", access.Endpoints, err)
+		return Database{}, fmt.Errorf("connect to control plane %v: %w", access.Endpoints, err)
 	}
-	return database{etcd}, nil
+	return Database{etcd}, nil
 }
 
 // skipLeaderlessMembers is a grpc.UnaryClientInterceptor. A member that is cut off from the others answers pings, but
@@ -93,44 +93,44 @@ func skipLeaderlessMembers(ctx context.Context, method string, request, reply an
 	for {
 		if err := invoke(ctx, method, request, reply, connection, options...); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			return err
-		} else if !sleep(ctx, leaderRetryDelay) {
+		} else if !Sleep(ctx, leaderRetryDelay) {
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
 }
 
-// commit runs operations as one linearizable transaction if all conditions hold.
-func (d database) commit(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// Commit runs operations as one linearizable transaction if all conditions hold.
+func (d Database) Commit(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	response, err := d.etcd.Txn(ctx).If(conditions...).Then(operations...).Commit()
+	response, err := d.Etcd.Txn(ctx).If(conditions...).Then(operations...).Commit()
 	if err != nil {
-		return nil, d.wrapError(err)
+		return nil, d.WrapError(err)
 	}
 	return response, nil
 }
 
-// readKeys is a linearizable read.
-func (d database) readKeys(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// ReadKeys is a linearizable read.
+func (d Database) ReadKeys(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	response, err := d.etcd.Get(ctx, key, options...)
+	response, err := d.Etcd.Get(ctx, key, options...)
 	if err != nil {
-		return nil, d.wrapError(err)
+		return nil, d.WrapError(err)
 	}
 	return response, nil
 }
 
-func (d database) wrapError(err error) error {
+func (d Database) WrapError(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("control plane %v is unreachable, has no quorum or has another secret: %w", d.etcd.Endpoints(), err)
+		return fmt.Errorf("control plane %v is unreachable, has no quorum or has another secret: %w", d.Etcd.Endpoints(), err)
 	}
-	return fmt.Errorf("control plane %v: %w", d.etcd.Endpoints(), err)
+	return fmt.Errorf("control plane %v: %w", d.Etcd.Endpoints(), err)
 }
 
-// readValue returns the value of key and its revision, or errMissing.
-func (d database) readValue(ctx context.Context, key string, errMissing error) ([]byte, int64, error) {
-	response, err := d.readKeys(ctx, key)
+// ReadValue returns the value of key and its revision, or errMissing.
+func (d Database) ReadValue(ctx context.Context, key string, errMissing error) ([]byte, int64, error) {
+	response, err := d.ReadKeys(ctx, key)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -140,11 +140,11 @@ func (d database) readValue(ctx context.Context, key string, errMissing error) (
 	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
 }
 
-// updateValue commits the operations that change derives from the value of key, provided that the
+// UpdateValue commits the operations that change derives from the value of key, provided that the
 // value is still current, and retries otherwise. It returns the revision of the commit.
-func (d database) updateValue(ctx context.Context, key string, errMissing error, change func([]byte) ([]clientv3.Op, error)) (int64, error) {
+func (d Database) UpdateValue(ctx context.Context, key string, errMissing error, change func([]byte) ([]clientv3.Op, error)) (int64, error) {
 	for range maxUpdateAttempts {
-		value, revision, err := d.readValue(ctx, key, errMissing)
+		value, revision, err := d.ReadValue(ctx, key, errMissing)
 		if err != nil {
 			return 0, err
 		}
@@ -152,7 +152,7 @@ func (d database) updateValue(ctx context.Context, key string, errMissing error,
 		if err != nil || len(operations) == 0 {
 			return revision, err
 		}
-		response, err := d.commit(ctx, []clientv3.Cmp{hasRevision(key, revision)}, operations...)
+		response, err := d.Commit(ctx, []clientv3.Cmp{HasRevision(key, revision)}, operations...)
 		if err != nil {
 			return 0, err
 		}
@@ -167,11 +167,11 @@ func newConflictError(key string) error {
 	return fmt.Errorf("update of %s conflicted with other writers %d times", key, maxUpdateAttempts)
 }
 
-// updateMap applies change to a copy of the current map and publishes the result, if it differs,
+// UpdateMap applies change to a copy of the current map and publishes the result, if it differs,
 // atomically with extraOperations. It returns the resulting map.
-func (d database) updateMap(ctx context.Context, change func(*placement.Map) error, extraOperations ...clientv3.Op) (*placement.Map, error) {
+func (d Database) UpdateMap(ctx context.Context, change func(*placement.Map) error, extraOperations ...clientv3.Op) (*placement.Map, error) {
 	var next *placement.Map
-	_, err := d.updateValue(ctx, mapKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
+	_, err := d.UpdateValue(ctx, MapKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
 		current, err := placement.Decode(value)
 		if err != nil {
 			return nil, err
@@ -184,41 +184,41 @@ func (d database) updateMap(ctx context.Context, change func(*placement.Map) err
 			return extraOperations, nil
 		}
 		next.Version++
-		return append(putMap(current, next), extraOperations...), validateMapChange(current, next)
+		return append(PutMap(current, next), extraOperations...), validateMapChange(current, next)
 	})
 	return next, err
 }
 
 // ReadMap returns the current map.
-func (d database) ReadMap(ctx context.Context) (*placement.Map, error) {
-	value, _, err := d.readValue(ctx, mapKey, ErrNotInitialized)
+func (d Database) ReadMap(ctx context.Context) (*placement.Map, error) {
+	value, _, err := d.ReadValue(ctx, MapKey, ErrNotInitialized)
 	if err != nil {
 		return nil, err
 	}
 	return placement.Decode(value)
 }
 
-func (d database) readIdentity(ctx context.Context) (*mapIdentity, error) {
-	value, _, err := d.readValue(ctx, mapVersionKey, ErrNotInitialized)
+func (d Database) ReadIdentity(ctx context.Context) (*MapIdentity, error) {
+	value, _, err := d.ReadValue(ctx, MapVersionKey, ErrNotInitialized)
 	if err != nil {
 		return nil, err
 	}
-	return decodeJSON[mapIdentity]([]byte(mapVersionKey), value)
+	return DecodeJSON[MapIdentity]([]byte(MapVersionKey), value)
 }
 
-func (d database) readSettings(ctx context.Context) (*Settings, error) {
-	value, _, err := d.readValue(ctx, settingsKey, ErrNotInitialized)
+func (d Database) ReadSettings(ctx context.Context) (*Settings, error) {
+	value, _, err := d.ReadValue(ctx, SettingsKey, ErrNotInitialized)
 	if err != nil {
 		return nil, err
 	}
-	return decodeJSON[Settings]([]byte(settingsKey), value)
+	return DecodeJSON[Settings]([]byte(SettingsKey), value)
 }
 
-// touchCatalog must be part of every transaction that changes a bucket or an access key.
-func touchCatalog() clientv3.Op { return clientv3.OpPut(catalogRevisionKey, "") }
+// TouchCatalog must be part of every transaction that changes a bucket or an access key.
+func TouchCatalog() clientv3.Op { return clientv3.OpPut(CatalogRevisionKey, "") }
 
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// Sleep returns false if ctx ends before duration has passed.
+func Sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
@@ -226,3 +226,12 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 		return true
 	}
 }
+
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+var ProcessStart = time.Now()

@@ -7,34 +7,34 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/base/format"
-	"ecstore/internal/protocol"
-
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/protocol"
 )
 
 const (
-	// registrationTTLSeconds is how long the registration of a killed process remains.
-	registrationTTLSeconds = 15
+	// RegistrationTTLSeconds is how long the registration of a killed process remains.
+	RegistrationTTLSeconds = 15
 	// upgradeInterval spaces the steps of an upgrade, and the attempts to register.
 	upgradeInterval = 500 * time.Millisecond
-	// oldProcessSilenceSteps is the number of upgradeIntervals without a request after which an old process counts as stopped.
+	// OldProcessSilenceSteps is the number of upgradeIntervals without a request after which an old process counts as stopped.
 	// They last twice its longest delay before a reconnection. Unlike a clock, they do not advance while the observer hangs.
-	oldProcessSilenceSteps = 60
-	// deregistrationTimeout bounds the delay of Close while the control plane is down.
-	deregistrationTimeout = 200 * time.Millisecond
+	OldProcessSilenceSteps = 60
+	// DeregistrationTimeout bounds the delay of Close while the control plane is down.
+	DeregistrationTimeout = 200 * time.Millisecond
 )
 
-// registration is the range of versions that a running process accepts from its clients. A process
+// Registration is the range of versions that a running process accepts from its clients. A process
 // registers only while it supports more than the cluster version, so one without a registration is
 // either old or down.
-type registration struct {
+type Registration struct {
 	MinVersion format.Version `json:"min_version"`
 	MaxVersion format.Version `json:"max_version"`
 }
 
-// oldClientTracker remembers whether an old process has sent a request in the last oldProcessSilenceSteps.
+// oldClientTracker remembers whether an old process has sent a request in the last OldProcessSilenceSteps.
 type oldClientTracker struct {
 	// name is empty if none has. It changes at most once in as many steps, since each change is a write to etcd.
 	name                   string
@@ -46,28 +46,28 @@ func (t *oldClientTracker) recordStep(sender string) {
 	t.nameSteps, t.silentSteps = t.nameSteps+1, t.silentSteps+1
 	if sender != "" {
 		t.silentSteps = 0
-		if t.name == "" || t.nameSteps >= oldProcessSilenceSteps {
+		if t.name == "" || t.nameSteps >= OldProcessSilenceSteps {
 			t.name, t.nameSteps = sender, 0
 		}
-	} else if t.silentSteps >= oldProcessSilenceSteps {
+	} else if t.silentSteps >= OldProcessSilenceSteps {
 		t.name = ""
 	}
 }
 
-func formatControlKey(memberID uint64) string {
-	return fmt.Sprintf("%scontrol/%x", registrationPrefix, memberID)
+func FormatControlKey(memberID uint64) string {
+	return fmt.Sprintf("%scontrol/%x", RegistrationPrefix, memberID)
 }
 
-func formatStorageKey(node protocol.NodeID) string {
-	return fmt.Sprintf("%sstorage/%d", registrationPrefix, node)
+func FormatStorageKey(node protocol.NodeID) string {
+	return fmt.Sprintf("%sstorage/%d", RegistrationPrefix, node)
 }
 
-func formatProxyKey(instanceID string) string { return registrationPrefix + "proxy/" + instanceID }
+func FormatProxyKey(instanceID string) string { return RegistrationPrefix + "proxy/" + instanceID }
 
-// maintainRegistration keeps key registered until ctx ends or the cluster has format.Latest.
+// MaintainRegistration keeps key registered until ctx ends or the cluster has format.Latest.
 // getVersions returns the cluster version, or 0 if that is unknown, and registration.MinVersion.
 // takeOldClient supplies the argument of oldClientTracker.recordStep.
-func (d database) maintainRegistration(ctx context.Context, key string, getVersions func() (cluster, minimum format.Version), takeOldClient func() string) {
+func (d Database) MaintainRegistration(ctx context.Context, key string, getVersions func() (cluster, minimum format.Version), takeOldClient func() string) {
 	var session *concurrency.Session
 	var registered format.Version
 	var oldClient oldClientTracker
@@ -75,12 +75,12 @@ func (d database) maintainRegistration(ctx context.Context, key string, getVersi
 	defer func() {
 		if session != nil {
 			session.Orphan()
-			ctx, cancel := context.WithTimeout(context.Background(), deregistrationTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), DeregistrationTimeout)
 			defer cancel()
-			_, _ = d.etcd.Revoke(ctx, session.Lease()) // Otherwise the lease expires.
+			_, _ = d.Etcd.Revoke(ctx, session.Lease()) // Otherwise the lease expires.
 		}
 	}()
-	for isRunning := true; isRunning; isRunning = sleep(ctx, upgradeInterval) {
+	for isRunning := true; isRunning; isRunning = Sleep(ctx, upgradeInterval) {
 		cluster, minimum := getVersions()
 		if cluster == format.Latest {
 			return
@@ -89,15 +89,15 @@ func (d database) maintainRegistration(ctx context.Context, key string, getVersi
 		}
 		oldClient.recordStep(takeOldClient())
 		var err error
-		if session == nil || isClosed(session.Done()) {
+		if session == nil || IsClosed(session.Done()) {
 			registered = 0
-			session, err = concurrency.NewSession(d.etcd, concurrency.WithContext(ctx), concurrency.WithTTL(registrationTTLSeconds))
+			session, err = concurrency.NewSession(d.Etcd, concurrency.WithContext(ctx), concurrency.WithTTL(RegistrationTTLSeconds))
 		}
 		if err == nil && (registered != minimum || reportedClient != oldClient.name) {
-			value := encodeJSON(registration{minimum, format.Latest})
-			lease, oldClientKey := clientv3.WithLease(session.Lease()), oldClientPrefix+strings.TrimPrefix(key, registrationPrefix)
+			value := EncodeJSON(Registration{minimum, format.Latest})
+			lease, oldClientKey := clientv3.WithLease(session.Lease()), OldClientPrefix+strings.TrimPrefix(key, RegistrationPrefix)
 			registered = 0 // A commit that fails may take effect.
-			_, err = d.commit(ctx, nil, clientv3.OpPut(key, value, lease), clientv3.OpPut(oldClientKey, oldClient.name, lease))
+			_, err = d.Commit(ctx, nil, clientv3.OpPut(key, value, lease), clientv3.OpPut(oldClientKey, oldClient.name, lease))
 			if err == nil {
 				registered, reportedClient = minimum, oldClient.name
 			}
@@ -108,29 +108,11 @@ func (d database) maintainRegistration(ctx context.Context, key string, getVersi
 	}
 }
 
-func isClosed(channel <-chan struct{}) bool {
+func IsClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
 		return true
 	default:
 		return false
 	}
-}
-
-// RegisterServer tells the control plane, until ctx ends or the upgrade has finished, that node runs
-// this program. getMinVersion returns the version below which it durably refuses clients, and takeOldClient is
-// rpc.Server.TakeOldClient.
-func (c *Client) RegisterServer(ctx context.Context, node protocol.NodeID, getMinVersion func() format.Version, takeOldClient func() string) {
-	c.maintainRegistration(ctx, formatStorageKey(node), func() (_, _ format.Version) { return c.GetClusterVersion(), getMinVersion() }, takeOldClient)
-}
-
-func (c *Client) registerProxy() {
-	c.maintainRegistration(c.lifetime, formatProxyKey(c.instanceID), func() (_, _ format.Version) { return c.GetClusterVersion(), format.Version1 }, func() string { return "" })
-}
-
-// GetRequiredVersion returns the version below which a server must refuse its clients. It reaches a
-// new version before the cluster version does.
-func (c *Client) GetRequiredVersion() format.Version {
-	current := c.state.Load()
-	return max(current.requiredVersion, current.clusterMap.ClusterVersion)
 }

@@ -1,6 +1,3 @@
-// Package control is the control plane: an embedded etcd member (Server), the controller that
-// changes membership, the replica of the cluster state in every other process (Client), and the
-// administrative operations (Operator). No read or write of an object waits for it.
 package control
 
 import (
@@ -16,79 +13,79 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// The etcd keys. Storage servers watch clusterPrefix and proxies watchedPrefix, so neither receives
+// The etcd keys. Storage servers watch ClusterPrefix and proxies WatchedPrefix, so neither receives
 // the full map when it changes.
 const (
-	watchedPrefix = "/v1/watched/"
+	WatchedPrefix = "/v1/watched/"
 
-	clusterPrefix = watchedPrefix + "cluster/"
-	// mapDeltaKey holds the last change of mapKey, and is written in the same transaction.
-	mapDeltaKey = clusterPrefix + "map-delta"
-	// mapVersionKey holds a mapIdentity, and is written in the same transaction.
-	mapVersionKey = clusterPrefix + "map-version"
-	// membershipTokenKey holds a random number from the latest change of membership, from cluster version 4 on.
-	membershipTokenKey = clusterPrefix + "membership-token"
-	settingsKey        = clusterPrefix + "settings"
+	ClusterPrefix = WatchedPrefix + "cluster/"
+	// MapDeltaKey holds the last change of MapKey, and is written in the same transaction.
+	MapDeltaKey = ClusterPrefix + "map-delta"
+	// MapVersionKey holds a MapIdentity, and is written in the same transaction.
+	MapVersionKey = ClusterPrefix + "map-version"
+	// MembershipTokenKey holds a random number from the latest change of membership, from cluster version 4 on.
+	MembershipTokenKey = ClusterPrefix + "membership-token"
+	SettingsKey        = ClusterPrefix + "settings"
 	// incarnationPrefix holds the newest incarnation of each server, by node ID.
-	incarnationPrefix = clusterPrefix + "server-incarnations/"
-	// versionKey holds the version that every process must support. It is absent in a cluster that
+	incarnationPrefix = ClusterPrefix + "server-incarnations/"
+	// VersionKey holds the version that every process must support. It is absent in a cluster that
 	// only version 1 has written. The cluster version is the format of the map, and never higher.
-	versionKey = clusterPrefix + "version"
+	VersionKey = ClusterPrefix + "version"
 
-	catalogPrefix   = watchedPrefix + "catalog/"
-	bucketPrefix    = catalogPrefix + "buckets/"
-	accessKeyPrefix = catalogPrefix + "keys/"
-	// catalogRevisionKey is written in every transaction that changes the catalog.
-	catalogRevisionKey = catalogPrefix + "revision"
-	// logSequenceKey exists once the log has started. Its value plus its etcd version is the number of
+	CatalogPrefix   = WatchedPrefix + "catalog/"
+	BucketPrefix    = CatalogPrefix + "buckets/"
+	AccessKeyPrefix = CatalogPrefix + "keys/"
+	// CatalogRevisionKey is written in every transaction that changes the catalog.
+	CatalogRevisionKey = CatalogPrefix + "revision"
+	// LogSequenceKey exists once the log has started. Its value plus its etcd version is the number of
 	// the last change, so concurrent changes do not conflict on it.
-	logSequenceKey = catalogPrefix + "log-sequence"
-	// restoredSequenceKey holds the LogSequence of a restored backup, until the later changes are replayed.
-	restoredSequenceKey = catalogPrefix + "restored-sequence"
-	// reservationKey holds a reservation. No other change commits while it exists.
-	reservationKey = catalogPrefix + "reservation"
-	// revocationPrefix holds the ID of each revoked key until the next entry of the log includes it.
-	revocationPrefix = catalogPrefix + "revocations/"
+	LogSequenceKey = CatalogPrefix + "log-sequence"
+	// RestoredSequenceKey holds the LogSequence of a restored backup, until the later changes are replayed.
+	RestoredSequenceKey = CatalogPrefix + "restored-sequence"
+	// ReservationKey holds a reservation. No other change commits while it exists.
+	ReservationKey = CatalogPrefix + "reservation"
+	// RevocationPrefix holds the ID of each revoked key until the next entry of the log includes it.
+	RevocationPrefix = CatalogPrefix + "revocations/"
 
-	mapKey = "/v1/map"
-	// initialNodeCountKey is absent in a restored control plane.
-	initialNodeCountKey = "/v1/initial-node-count"
-	// restoreKey exists from Restore until ResumeMembership.
-	restoreKey = "/v1/restore"
-	// uploadPeriodKey expires uploadPeriodSeconds after the start of a replay, which cannot end before.
-	uploadPeriodKey  = "/v1/upload-period"
-	firstStartPrefix = "/v1/first-start/"
-	reportPrefix     = "/v1/reports/"
-	// replicaPrefix holds one key per running proxy, with the catalog revision that it has applied.
-	replicaPrefix = "/v1/replicas/"
-	// registrationPrefix holds a registration for each upgraded process, during an upgrade.
-	registrationPrefix = "/v1/registrations/"
-	// oldClientPrefix holds, for each control member and server, the name of an old process that has recently used it.
-	oldClientPrefix = "/v1/old-clients/"
-	// deletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
+	MapKey = "/v1/map"
+	// InitialNodeCountKey is absent in a restored control plane.
+	InitialNodeCountKey = "/v1/initial-node-count"
+	// RestoreKey exists from Restore until ResumeMembership.
+	RestoreKey = "/v1/restore"
+	// UploadPeriodKey expires UploadPeriodSeconds after the start of a replay, which cannot end before.
+	UploadPeriodKey  = "/v1/upload-period"
+	FirstStartPrefix = "/v1/first-start/"
+	ReportPrefix     = "/v1/reports/"
+	// ReplicaPrefix holds one key per running proxy, with the catalog revision that it has applied.
+	ReplicaPrefix = "/v1/replicas/"
+	// RegistrationPrefix holds a registration for each upgraded process, during an upgrade.
+	RegistrationPrefix = "/v1/registrations/"
+	// OldClientPrefix holds, for each control member and server, the name of an old process that has recently used it.
+	OldClientPrefix = "/v1/old-clients/"
+	// DeletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
 	// these keys, because a restore can revive a bucket.
-	deletedBucketPrefix = "/v1/deleted-buckets/"
-	// actionKey holds the latest Action, from version 2 on.
-	actionKey = "/v1/operator-action"
-	// pendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
-	pendingVotesKey = "/v1/pending-votes"
-	// outboxPrefix holds the entries that have a number and are not in the catalog's log yet.
-	outboxPrefix = "/v1/catalog-outbox/"
-	// reachabilityRequestKey is written to make every proxy ping the storage servers.
-	reachabilityRequestKey = "/v1/reachability/request"
-	// reachabilityAnswerPrefix holds one reachabilityAnswer per running proxy.
-	reachabilityAnswerPrefix = "/v1/reachability/answers/"
+	DeletedBucketPrefix = "/v1/deleted-buckets/"
+	// ActionKey holds the latest Action, from version 2 on.
+	ActionKey = "/v1/operator-action"
+	// PendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
+	PendingVotesKey = "/v1/pending-votes"
+	// OutboxPrefix holds the entries that have a number and are not in the catalog's log yet.
+	OutboxPrefix = "/v1/catalog-outbox/"
+	// ReachabilityRequestKey is written to make every proxy ping the storage servers.
+	ReachabilityRequestKey = "/v1/reachability/request"
+	// ReachabilityAnswerPrefix holds one ReachabilityAnswer per running proxy.
+	ReachabilityAnswerPrefix = "/v1/reachability/answers/"
 )
 
-// requestTimeout bounds one etcd request.
-const requestTimeout = 5 * time.Second
+// RequestTimeout bounds one etcd request.
+const RequestTimeout = 5 * time.Second
 
 // Errors about the life cycle of a cluster.
 var (
 	ErrNotInitialized     = errors.New("the control plane has no cluster map: run `ecstore control restore` if the cluster has ever stored data, and `ecstore init` only for a new one")
 	ErrAlreadyInitialized = errors.New("the control plane already has a cluster map")
-	errClusterMismatch    = errors.New("the directory belongs to another cluster")
-	errMembershipPaused   = errors.New("membership changes are paused after a restore, or because the control plane was outdated: run `ecstore control resume`")
+	ErrClusterMismatch    = errors.New("the directory belongs to another cluster")
+	ErrMembershipPaused   = errors.New("membership changes are paused after a restore, or because the control plane was outdated: run `ecstore control resume`")
 )
 
 // Settings are the cluster-wide values that an operator can change at run time.
@@ -106,7 +103,7 @@ type Settings struct {
 // DefaultSettings are the settings of a new cluster.
 var DefaultSettings = Settings{DeadServerTimeout: 15 * time.Minute}
 
-type mapIdentity struct {
+type MapIdentity struct {
 	ClusterID string `json:"cluster_id"`
 	Version   uint64 `json:"version"`
 }
@@ -117,16 +114,16 @@ type PartitionEpoch struct {
 	Epoch     protocol.Epoch       `json:"epoch"`
 }
 
-// report is a message from a storage server to the controller, which deletes it.
-type report struct {
+// Report is a message from a storage server to the controller, which deletes it.
+type Report struct {
 	Node   protocol.NodeID  `json:"node"`
 	Joined []PartitionEpoch `json:"joined,omitempty"`
 	Copied []PartitionEpoch `json:"copied,omitempty"`
 	Clean  []PartitionEpoch `json:"clean,omitempty"`
 }
 
-// encodeJSON encodes the plain structs of this package, which cannot fail.
-func encodeJSON(value any) string {
+// EncodeJSON encodes the plain structs of this package, which cannot fail.
+func EncodeJSON(value any) string {
 	data, err := json.Marshal(value)
 	if err != nil {
 		panic(err)
@@ -134,8 +131,8 @@ func encodeJSON(value any) string {
 	return string(data)
 }
 
-// decodeJSON rejects an unknown field, which a reader would ignore and a writer would erase.
-func decodeJSON[T any](key, data []byte) (*T, error) {
+// DecodeJSON rejects an unknown field, which a reader would ignore and a writer would erase.
+func DecodeJSON[T any](key, data []byte) (*T, error) {
 	data, err := removeChecksum(key, data)
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", key, err)
@@ -149,30 +146,30 @@ func decodeJSON[T any](key, data []byte) (*T, error) {
 	return value, nil
 }
 
-// putMap returns the operations that replace base with next.
-func putMap(base, next *placement.Map) []clientv3.Op {
+// PutMap returns the operations that replace base with next.
+func PutMap(base, next *placement.Map) []clientv3.Op {
 	return []clientv3.Op{
-		clientv3.OpPut(mapKey, string(next.Encode())),
-		clientv3.OpPut(mapDeltaKey, string(next.EncodeDelta(base))),
-		clientv3.OpPut(mapVersionKey, encodeJSON(mapIdentity{next.ClusterID, next.Version})),
-		putMaximum(versionKey, uint64(next.ClusterVersion)),
+		clientv3.OpPut(MapKey, string(next.Encode())),
+		clientv3.OpPut(MapDeltaKey, string(next.EncodeDelta(base))),
+		clientv3.OpPut(MapVersionKey, EncodeJSON(MapIdentity{next.ClusterID, next.Version})),
+		PutMaximum(VersionKey, uint64(next.ClusterVersion)),
 	}
 }
 
-// putMaximum returns the operation that stores a positive number, unless key has one at least as high.
-func putMaximum(key string, number uint64) clientv3.Op {
-	return clientv3.OpTxn([]clientv3.Cmp{hasMinimum(key, number)}, nil, []clientv3.Op{clientv3.OpPut(key, formatSortableNumber(number))})
+// PutMaximum returns the operation that stores a positive number, unless key has one at least as high.
+func PutMaximum(key string, number uint64) clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{HasMinimum(key, number)}, nil, []clientv3.Op{clientv3.OpPut(key, FormatSortableNumber(number))})
 }
 
-// hasMinimum compares the value of putMaximum with a positive number. It is false if key does not exist.
-func hasMinimum(key string, number uint64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.Value(key), ">", formatSortableNumber(number-1))
+// HasMinimum compares the value of PutMaximum with a positive number. It is false if key does not exist.
+func HasMinimum(key string, number uint64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(key), ">", FormatSortableNumber(number-1))
 }
 
-// formatSortableNumber pads with zeros, because etcd compares values as strings.
-func formatSortableNumber(number uint64) string { return fmt.Sprintf("%020d", number) }
+// FormatSortableNumber pads with zeros, because etcd compares values as strings.
+func FormatSortableNumber(number uint64) string { return fmt.Sprintf("%020d", number) }
 
-// hasRevision compares the last modification of key. Revision 0 means that key does not exist.
-func hasRevision(key string, revision int64) clientv3.Cmp {
+// HasRevision compares the last modification of key. Revision 0 means that key does not exist.
+func HasRevision(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
 }

@@ -36,54 +36,54 @@ type snapshot struct {
 	AllowsLookahead bool `json:"allows_lookahead,omitempty"`
 }
 
-func writeSnapshot(path string, s *state) error {
-	stored := snapshot{Format: snapshotFormat, Map: s.clusterMap.Encode(), Settings: s.settings, Contents: s.catalog.BuildCheckpoint().Contents}
-	for _, id := range s.catalog.ListUndecryptedKeys() {
+func WriteSnapshot(path string, s *State) error {
+	stored := snapshot{Format: snapshotFormat, Map: s.ClusterMap.Encode(), Settings: s.Settings, Contents: s.Catalog.BuildCheckpoint().Contents}
+	for _, id := range s.Catalog.ListUndecryptedKeys() {
 		key := *stored.AccessKeys[id]
 		key.Secret = unknownSecretPrefix + rand.Text()
 		stored.AccessKeys[id] = &key
 	}
-	if s.clusterMap.ClusterVersion >= format.Version3 {
-		stored.Incarnations, stored.AllowsLookahead = s.incarnations, s.allowsLookahead
+	if s.ClusterMap.ClusterVersion >= format.Version3 {
+		stored.Incarnations, stored.AllowsLookahead = s.Incarnations, s.AllowsLookahead
 	}
-	stored.UnloggedRevocations = slices.Sorted(maps.Keys(s.unloggedRevocations))
-	return fsutil.WriteFile(path, []byte(encodeWithChecksum("", stored, s.clusterMap.ClusterVersion)), 0o600)
+	stored.UnloggedRevocations = slices.Sorted(maps.Keys(s.UnloggedRevocations))
+	return fsutil.WriteFile(path, []byte(EncodeWithChecksum("", stored, s.ClusterMap.ClusterVersion)), 0o600)
 }
 
-func readSnapshot(path string) (*state, error) {
+func ReadSnapshot(path string) (*State, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return decodeSnapshot(path, data)
+	return DecodeSnapshot(path, data)
 }
 
-func decodeSnapshot(path string, data []byte) (*state, error) {
+func DecodeSnapshot(path string, data []byte) (*State, error) {
 	data, err := removeChecksum(nil, bytes.TrimSpace(data))
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	stored, err := decodeJSON[snapshot]([]byte(path), data)
+	stored, err := DecodeJSON[snapshot]([]byte(path), data)
 	if err != nil {
 		return nil, err
 	}
 	if stored.Format != snapshotFormat {
 		return nil, fmt.Errorf("%s has format %d: expected %d", path, stored.Format, snapshotFormat)
 	}
-	s := newState()
-	if s.clusterMap, err = placement.Decode(stored.Map); err != nil {
+	s := NewState()
+	if s.ClusterMap, err = placement.Decode(stored.Map); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	s.settings, s.allowsLookahead = stored.Settings, stored.AllowsLookahead
-	maps.Copy(s.incarnations, stored.Incarnations)
+	s.Settings, s.AllowsLookahead = stored.Settings, stored.AllowsLookahead
+	maps.Copy(s.Incarnations, stored.Incarnations)
 	for _, id := range stored.UnloggedRevocations {
-		s.unloggedRevocations[id] = new(struct{})
+		s.UnloggedRevocations[id] = new(struct{})
 	}
 	for _, key := range stored.AccessKeys {
 		if key != nil && strings.HasPrefix(key.Secret, unknownSecretPrefix) {
 			key.Secret = ""
 		}
 	}
-	s.catalog.ApplyChange(&catalog.Change{Contents: stored.Contents})
+	s.Catalog.ApplyChange(&catalog.Change{Contents: stored.Contents})
 	return s, nil
 }

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -33,7 +34,7 @@ func (c *cluster) readControlState() (s controlState) {
 	require.NoError(c.t, err)
 	s.credentials, err = security.LoadCredentials(config.GetSecretFile())
 	require.NoError(c.t, err)
-	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: s.credentials.NewClientTLSConfig()})
+	operator, err := operator.New(control.Access{Endpoints: config.GetControlEndpoints(), TLS: s.credentials.NewClientTLSConfig()})
 	require.NoError(c.t, err)
 	defer operator.Close()
 	s.Map, err = operator.ReadMap(c.t.Context())
@@ -126,7 +127,7 @@ func (c *cluster) listNodes() map[string]health.Node {
 	return newest
 }
 
-func (c *cluster) getStatus() (status control.ClusterStatus) {
+func (c *cluster) getStatus() (status operator.ClusterStatus) {
 	c.decodeOutput(&status, "status")
 	return status
 }

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
+	"ecstore/internal/control/client"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
@@ -23,10 +24,10 @@ import (
 
 const deletedBucket = "deleted"
 
-func connectControl(t *testing.T, cluster *devclustertest.Cluster) *control.Client {
+func connectControl(t *testing.T, cluster *devclustertest.Cluster) *client.Client {
 	arguments := cluster.GetProcess("proxy-0").Argv
 	endpoint := arguments[slices.Index(arguments, "--control")+1]
-	client, err := control.Connect(t.Context(), control.ClientOptions{
+	client, err := client.Connect(t.Context(), client.Options{
 		Access:    control.Access{Endpoints: []string{endpoint}, TLS: loadCredentials(t, cluster.Directory).NewClientTLSConfig()},
 		Directory: t.TempDir(), WithCatalog: true,
 	})

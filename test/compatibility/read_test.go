@@ -20,6 +20,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
+	"ecstore/internal/control/client"
 	"ecstore/internal/control/usage"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster"
@@ -50,7 +51,7 @@ func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
 			requireIntactStore(t, storeDirectory)
 		}
 
-		client, err := control.Connect(t.Context(), control.ClientOptions{
+		client, err := client.Connect(t.Context(), client.Options{
 			Access:    control.Access{Endpoints: []string{formatLoopbackAddress(0)}, TLS: loadCredentials(t, directory).NewClientTLSConfig()},
 			Directory: filepath.Join(directory, "proxy-0"), WithCatalog: true,
 		})

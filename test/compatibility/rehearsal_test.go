@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/tools/clusterfile"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -39,7 +39,7 @@ func (u *upgrade) runRelease(member string, arguments ...string) string {
 	return output
 }
 
-func (u *upgrade) getStatus() (status control.ClusterStatus) {
+func (u *upgrade) getStatus() (status operator.ClusterStatus) {
 	require.NoError(u.t, json.Unmarshal([]byte(u.RunCommand("status", "--json")), &status))
 	return status
 }

@@ -18,6 +18,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/tools/clusterfile"
 	"ecstore/internal/tools/devcluster"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -42,7 +43,7 @@ type upgrade struct {
 	// release and current are the binaries of the release and of this checkout.
 	release, current string
 	version          format.Version
-	operator         *control.Operator
+	operator         *operator.Operator
 }
 
 func startRelease(t *testing.T, version format.Version, options devclustertest.Options) *upgrade {
@@ -54,10 +55,10 @@ func startRelease(t *testing.T, version format.Version, options devclustertest.O
 }
 
 // connectOperator returns an Operator of this checkout that lasts until the test ends.
-func connectOperator(t *testing.T, cluster *devclustertest.Cluster) *control.Operator {
+func connectOperator(t *testing.T, cluster *devclustertest.Cluster) *operator.Operator {
 	config, err := devcluster.ReadConfig(cluster.Directory)
 	require.NoError(t, err)
-	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, cluster.Directory).NewClientTLSConfig()})
+	operator, err := operator.New(control.Access{Endpoints: config.GetControlEndpoints(), TLS: loadCredentials(t, cluster.Directory).NewClientTLSConfig()})
 	require.NoError(t, err)
 	t.Cleanup(func() { operator.Close() })
 	return operator
@@ -159,7 +160,7 @@ func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...str
 			// The reports of killed proxies are removed only when nothing else holds the upgrade.
 			status.AwaitedProcesses = slices.DeleteFunc(status.AwaitedProcesses, func(name string) bool { return name == "a proxy" })
 		}
-		require.Equal(t, control.UpgradeStatus{ClusterVersion: version, RequiredVersion: version, AwaitedProcesses: awaitedProcesses}, status)
+		require.Equal(t, operator.UpgradeStatus{ClusterVersion: version, RequiredVersion: version, AwaitedProcesses: awaitedProcesses}, status)
 	}, waitTimeout, pollInterval)
 }
 

@@ -17,7 +17,8 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
-	"ecstore/internal/control"
+	"ecstore/internal/control/client"
+	"ecstore/internal/control/member"
 	"ecstore/internal/placement"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/devcluster"
@@ -53,7 +54,7 @@ func relocateNodes(t *testing.T, directory string, getAddresses func(index int) 
 	_, err = etcd.Txn(ctx).Then(clientv3.OpPut(mapKey, string(m.Encode())), clientv3.OpPut(mapVersionKey, string(identity))).Commit()
 	require.NoError(t, err)
 
-	cachePaths, err := filepath.Glob(filepath.Join(directory, "*", control.CacheFileName))
+	cachePaths, err := filepath.Glob(filepath.Join(directory, "*", client.CacheFileName))
 	require.NoError(t, err)
 	for _, path := range cachePaths {
 		content, err := os.ReadFile(path)
@@ -68,7 +69,7 @@ func startControl(t *testing.T, directory string) (_ *clientv3.Client, stop func
 	credentials := loadCredentials(t, directory)
 	port := testport.Reserve(t, 2)
 	address := formatLoopbackAddress(port)
-	server, err := control.StartServer(t.Context(), control.ServerOptions{
+	server, err := member.StartServer(t.Context(), member.Options{
 		Name: "control-0", Directory: filepath.Join(directory, "control-0"),
 		Address: address, PeerAddress: formatLoopbackAddress(port + 1), Credentials: credentials,
 	})

@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/client"
 )
 
 func (h *harness) fetchStatusCode(url string) int {
@@ -70,7 +70,7 @@ func (h *harness) checkRestoreKeepsNewerChanges() {
 
 	h.Kill("control-0", "proxy-1")
 	require.NoError(t, os.RemoveAll(filepath.Join(h.GetProcess("control-0").DataDirectory, "etcd")))
-	require.NoError(t, os.Remove(filepath.Join(h.GetProcess("proxy-1").DataDirectory, control.CacheFileName)))
+	require.NoError(t, os.Remove(filepath.Join(h.GetProcess("proxy-1").DataDirectory, client.CacheFileName)))
 	h.Restart("control-0")
 	h.RunCommand("control", "restore", backup)
 	h.Restart("proxy-1")

@@ -23,6 +23,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/placement"
@@ -78,7 +79,7 @@ func startHarnessWith(t *testing.T, options devclustertest.Options) *harness {
 	require.NoError(t, err)
 	credentials, err := security.LoadCredentials(config.GetSecretFile())
 	require.NoError(t, err)
-	operator, err := control.NewOperator(control.Access{Endpoints: config.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig()})
+	operator, err := operator.New(control.Access{Endpoints: config.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig()})
 	require.NoError(t, err)
 	defer operator.Close()
 	h.clusterMap, err = operator.ReadMap(t.Context())

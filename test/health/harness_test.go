@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/admin"
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -98,7 +98,7 @@ func (h *harness) tryCommand(arguments ...string) error {
 	return nil
 }
 
-func (h *harness) getStatus() (status control.ClusterStatus) {
+func (h *harness) getStatus() (status operator.ClusterStatus) {
 	require.NoError(h.t, json.Unmarshal([]byte(h.RunCommand("status", "--json")), &status))
 	return status
 }

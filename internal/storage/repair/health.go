@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"ecstore/internal/base/timeout"
-	"ecstore/internal/control"
 	"ecstore/internal/control/health"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/rpc"
@@ -53,7 +53,7 @@ func (r *healthReporter) Handle(call rpc.Call, _ []byte) {
 }
 
 func (r *healthReporter) buildReport() *health.Report {
-	ctx, cancel := context.WithTimeout(r.ctx, control.ReportTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, operator.ReportTimeout)
 	defer cancel()
 	report := &health.Report{MapVersion: r.Control.GetMap().Version, Status: new(r.GetStatus())}
 	writeErrors := make(chan error, 1)
@@ -63,7 +63,7 @@ func (r *healthReporter) buildReport() *health.Report {
 	select {
 	case err = <-writeErrors:
 	case <-ctx.Done():
-		err = fmt.Errorf("a write did not finish within %s", control.ReportTimeout)
+		err = fmt.Errorf("a write did not finish within %s", operator.ReportTimeout)
 	}
 	if errors.Is(err, engine.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) {
 		report.Status.Full = true

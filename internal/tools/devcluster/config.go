@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -120,7 +121,7 @@ func (c *Config) loadAccessKey() error {
 	stored, err := ReadConfig(c.Directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		c.AccessKey = control.GenerateAccessKey("created by ecstore dev")
+		c.AccessKey = operator.GenerateAccessKey("created by ecstore dev")
 	case err != nil:
 		return err
 	case stored.Layout != c.Layout:
@@ -161,10 +162,10 @@ func copyExecutable(destination string) error {
 	return fsutil.WriteFile(destination, data, 0o700)
 }
 
-func (c *Config) newOperator() (*control.Operator, error) {
+func (c *Config) newOperator() (*operator.Operator, error) {
 	credentials, err := security.LoadCredentials(c.GetSecretFile())
 	if err != nil {
 		return nil, err
 	}
-	return control.NewOperator(control.Access{Endpoints: c.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
+	return operator.New(control.Access{Endpoints: c.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
 }

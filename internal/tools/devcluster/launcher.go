@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/base/fsutil"
 	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -177,7 +178,7 @@ func (c *Config) registerNodes(ctx context.Context, count int) ([]clusterfile.Pr
 	if err := checkPorts(processes); err != nil {
 		return nil, err
 	}
-	_, err = clusterOperator.ChangeNodes(ctx, control.NodeChanges{Add: nodes})
+	_, err = clusterOperator.ChangeNodes(ctx, operator.NodeChanges{Add: nodes})
 	return processes, err
 }
 

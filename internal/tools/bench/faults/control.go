@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 	"ecstore/internal/tools/bench/workload"
 	"ecstore/internal/tools/clusterfile"
@@ -23,13 +24,13 @@ func loadCredentials(server *clusterfile.Process) (*security.Credentials, error)
 }
 
 // callControlPlane connects to the control plane with the flags in a storage server's argv.
-func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, call func(context.Context, *control.Operator) (*T, error)) (*T, error) {
+func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, call func(context.Context, *operator.Operator) (*T, error)) (*T, error) {
 	endpoints, _ := server.LookupFlag("--control")
 	credentials, err := loadCredentials(server)
 	if err != nil {
 		return nil, err
 	}
-	operator, err := control.NewOperator(control.Access{Endpoints: strings.Split(endpoints, ","), TLS: credentials.NewClientTLSConfig()})
+	operator, err := operator.New(control.Access{Endpoints: strings.Split(endpoints, ","), TLS: credentials.NewClientTLSConfig()})
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +42,7 @@ func callControlPlane[T any](ctx context.Context, server *clusterfile.Process, c
 
 // requestScrub starts a scrub on every server and returns its generation.
 func requestScrub(ctx context.Context, server *clusterfile.Process) (uint64, error) {
-	settings, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*control.Settings, error) {
+	settings, err := callControlPlane(ctx, server, func(ctx context.Context, operator *operator.Operator) (*control.Settings, error) {
 		return operator.UpdateSettings(ctx, func(settings *control.Settings) { settings.ScrubGeneration++ })
 	})
 	if err != nil {
@@ -51,7 +52,7 @@ func requestScrub(ctx context.Context, server *clusterfile.Process) (uint64, err
 }
 
 func readMap(ctx context.Context, server *clusterfile.Process) (*placement.Map, error) {
-	clusterMap, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*placement.Map, error) {
+	clusterMap, err := callControlPlane(ctx, server, func(ctx context.Context, operator *operator.Operator) (*placement.Map, error) {
 		return operator.ReadMap(ctx)
 	})
 	if err != nil {
@@ -62,7 +63,7 @@ func readMap(ctx context.Context, server *clusterfile.Process) (*placement.Map, 
 
 // resolveStoreKeys returns a function that formats the store key of a key of dataset.
 func resolveStoreKeys(ctx context.Context, server *clusterfile.Process, dataset *workload.Dataset) (func(key uint32) string, error) {
-	bucket, err := callControlPlane(ctx, server, func(ctx context.Context, operator *control.Operator) (*catalog.Bucket, error) {
+	bucket, err := callControlPlane(ctx, server, func(ctx context.Context, operator *operator.Operator) (*catalog.Bucket, error) {
 		return operator.ReadBucket(ctx, dataset.Bucket)
 	})
 	return func(key uint32) string { return bucket.FormatKey(string(dataset.AppendKeyName(nil, key))) }, err

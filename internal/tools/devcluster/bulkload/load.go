@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/operator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -48,7 +49,7 @@ func createBucket(ctx context.Context, endpoints []string, secretFile string) (*
 	if err != nil {
 		return nil, err
 	}
-	operator, err := control.NewOperator(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig()})
+	operator, err := operator.New(control.Access{Endpoints: endpoints, TLS: credentials.NewClientTLSConfig()})
 	if err != nil {
 		return nil, err
 	}

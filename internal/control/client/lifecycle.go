@@ -1,0 +1,72 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/control/catalog/mirror"
+)
+
+// WatchLifecycles calls announce with the name of each bucket that has lifecycle rules: at the start, after
+// each change of such a bucket, and again after a reconnection. It returns when ctx ends, and needs no WithCatalog.
+func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName string)) {
+	announceEntry := func(entry *mvccpb.KeyValue) {
+		if bucket, err := control.DecodeJSON[catalog.Bucket](entry.Key, entry.Value); err == nil && bucket.Lifecycle != "" {
+			announce(bucket.Name)
+		}
+	}
+	for delay := MinRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		response, err := c.ReadKeys(ctx, control.BucketPrefix, clientv3.WithPrefix())
+		if err == nil {
+			delay = MinRetryDelay
+			for _, entry := range response.Kvs {
+				announceEntry(entry)
+			}
+			err = c.WatchPrefix(ctx, control.BucketPrefix, response.Header.Revision, func(events []*clientv3.Event) error {
+				for _, event := range events {
+					announceEntry(event.Kv)
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			slog.Debug("not following the lifecycle rules", "error", err) // synchronize warns of the same cause.
+		}
+		if !control.Sleep(ctx, delay/2+rand.N(delay)) {
+			return
+		}
+	}
+}
+
+// RuleSource gives a storage server the lifecycle rules by which it may delete objects.
+type RuleSource struct {
+	*Client
+	Log *mirror.Log
+}
+
+// ReadCurrentBucket returns a bucket with rules only if the control plane is known to be current: it belongs
+// to this cluster, has the end of the log, and has been resumed after a restore.
+func (s RuleSource) ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error) {
+	bucket, err := s.DB.ReadCurrentBucket(ctx, name)
+	if err != nil || bucket.Lifecycle == "" {
+		return bucket, err
+	}
+	if identity, err := s.ReadIdentity(ctx); err != nil || identity.ClusterID != s.GetMap().ClusterID {
+		return nil, cmp.Or(err, control.ErrClusterMismatch)
+	}
+	if _, err := s.CheckLogEnd(ctx, s.Log); err != nil {
+		return nil, err
+	}
+	// A replay that has ended since the read of bucket has left membership paused.
+	if settings, err := s.ReadSettings(ctx); err != nil || settings.MembershipPaused {
+		return nil, cmp.Or(err, control.ErrMembershipPaused)
+	}
+	return bucket, nil
+}

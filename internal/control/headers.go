@@ -1,0 +1,53 @@
+package control
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/placement"
+)
+
+// The gRPC headers with which a process identifies itself. Version 1 sends none.
+const (
+	VersionHeader    = "ecstore-version"
+	ClusterIDHeader  = "ecstore-cluster-id"
+	MapVersionHeader = "ecstore-map-version"
+	// MapFormatHeader has the cluster version of the process's map. A release before version 4 omits it.
+	MapFormatHeader = "ecstore-map-format"
+)
+
+// addIdentityHeaders is a grpc.UnaryClientInterceptor.
+func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, VersionHeader, strconv.Itoa(int(format.Latest)))
+	var m *placement.Map
+	if a.GetMap != nil {
+		m = a.GetMap()
+	}
+	if m != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, ClusterIDHeader, m.ClusterID,
+			MapVersionHeader, strconv.FormatUint(m.Version, 10), MapFormatHeader, strconv.Itoa(int(m.ClusterVersion)))
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}
+
+// A control plane can fall behind the catalog's log only by a restart on old directories, or by the write of a second control plane.
+// Each member therefore compares the catalog with the log from its start on, as a proxy with a lease does, and keeps the result in memory.
+// A proxy that cannot read the log relies on that result, so that it can start while the partitions of the log are unavailable.
+
+// CatalogConfirmedHeader is in the gRPC responses of a member whose logConfirmation is set.
+const CatalogConfirmedHeader = "ecstore-catalog-confirmed"
+
+// ResponseHeaderKey is the context key of a *metadata.MD, in which storeResponseHeader stores the header of the last attempt.
+type ResponseHeaderKey struct{}
+
+// storeResponseHeader is a grpc.UnaryClientInterceptor.
+func storeResponseHeader(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if header, isRequested := ctx.Value(ResponseHeaderKey{}).(*metadata.MD); isRequested {
+		options = append(options, grpc.Header(header))
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}

@@ -1,0 +1,28 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
+)
+
+// logActions returns when ctx ends.
+func logActions(d control.Database, ctx context.Context) {
+	for {
+		for response := range d.Etcd.Watch(ctx, control.ActionKey) {
+			for _, event := range response.Events {
+				if action, err := control.DecodeJSON[operator.Action](event.Kv.Key, event.Kv.Value); err != nil {
+					slog.Warn("cannot log an operator action", "error", err)
+				} else {
+					slog.Info("operator action", "command", action.Command, "subject", action.Subject, "user", action.User, "host", action.Host)
+				}
+			}
+		}
+		if !control.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
+	"ecstore/internal/protocol"
+)
+
+// discardingWriter discards its input once isHung is set.
+type discardingWriter struct {
+	io.Writer
+	isHung *atomic.Bool
+}
+
+func (w discardingWriter) Write(data []byte) (int, error) {
+	if w.isHung.Load() {
+		return len(data), nil
+	}
+	return w.Writer.Write(data)
+}
+
+// startRelay returns an address that leads to target until isHung is set, and then keeps its connections open.
+func (c *testCluster) startRelay(target string, isHung *atomic.Bool) string {
+	listener, err := net.Listen("tcp", c.allocateAddress())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go func() {
+				defer client.Close()
+				if server, err := net.Dial("tcp", target); err == nil {
+					defer server.Close()
+					go io.Copy(discardingWriter{client, isHung}, server)
+					io.Copy(discardingWriter{server, isHung}, client)
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// waitForConsecutiveReads requires that no endpoint of operator gets requests that it cannot answer.
+func waitForConsecutiveReads(t *testing.T, operator *operator.Operator) {
+	readCount := 0
+	waitUntil(t, "consecutive reads", func() bool {
+		if _, err := operator.ReadMap(t.Context()); err != nil {
+			readCount = 0
+		}
+		readCount++
+		return readCount > 50
+	})
+}
+
+func TestRequestsAvoidAHungMember(t *testing.T) {
+	t.Parallel()
+	c, isHung := startTestCluster(t, 1, protocol.SlotCount), new(atomic.Bool)
+	operator, err := operator.New(control.Access{Endpoints: append(slices.Clone(c.access.Endpoints), c.startRelay(c.access.Endpoints[0], isHung)), TLS: c.access.TLS})
+	require.NoError(t, err)
+	defer operator.Close()
+	waitForConsecutiveReads(t, operator)
+	isHung.Store(true)
+	waitForConsecutiveReads(t, operator)
+}
+
+func TestRequestsAvoidAMemberWithoutALeader(t *testing.T) {
+	t.Parallel()
+	c, minority := startTestCluster(t, 1, protocol.SlotCount), startTestCluster(t, 3, protocol.SlotCount)
+	minority.members[1].stop()
+	minority.members[2].stop()
+	waitUntil(t, "the loss of the quorum", func() bool { return !minority.members[0].server.GetStatus().HasQuorum })
+	operator, err := operator.New(control.Access{Endpoints: []string{c.access.Endpoints[0], minority.access.Endpoints[0]}, TLS: c.access.TLS})
+	require.NoError(t, err)
+	defer operator.Close()
+	waitForConsecutiveReads(t, operator)
+	for range 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), control.RequestTimeout)
+		defer cancel()
+		lease, err := operator.Etcd.Grant(ctx, control.RegistrationTTLSeconds)
+		require.NoError(t, err)
+		_, err = operator.Etcd.Revoke(ctx, lease.ID)
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,60 @@
+package member
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"ecstore/internal/control"
+	"ecstore/internal/control/catalogdb"
+	"ecstore/internal/placement"
+)
+
+// logConfirmation is set if the member's latest conclusive comparison has found no change that the catalog lacks.
+type logConfirmation struct{ atomic.Bool }
+
+// addHeader is a grpc.UnaryServerInterceptor. It reads the confirmation first, so the response is at least as new as the confirmed catalog.
+func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if c.Load() {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(control.CatalogConfirmedHeader, "1"))
+	}
+	return handle(ctx, request)
+}
+
+// runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends.
+func (s *Server) runLogComparisons(ctx context.Context) {
+	var currentMap atomic.Pointer[placement.Map]
+	for refreshMap(s.local, ctx, &currentMap) != nil {
+		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
+			return
+		}
+	}
+	log, disconnect := s.openLog(currentMap.Load)
+	// The disconnection fails a pending read, which would delay the member's stop by a deadline.
+	context.AfterFunc(ctx, disconnect)
+	for {
+		missingSequence, err := catalogdb.DB{Database: s.local}.CheckLogEnd(ctx, log)
+		if missingSequence > 0 || err == nil {
+			s.confirmation.Store(missingSequence == 0)
+		}
+		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
+			return
+		}
+		_ = refreshMap(s.local, ctx, &currentMap) // The servers refuse a read with an outdated epoch.
+	}
+}
+
+// refreshMap stores the map in current, unless that has its version.
+func refreshMap(d control.Database, ctx context.Context, current *atomic.Pointer[placement.Map]) error {
+	identity, err := d.ReadIdentity(ctx)
+	if previous := current.Load(); err != nil || previous != nil && previous.Version == identity.Version {
+		return err
+	}
+	m, err := d.ReadMap(ctx)
+	if err == nil {
+		current.Store(m)
+	}
+	return err
+}

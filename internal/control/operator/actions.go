@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control"
+)
+
+// Action is an operator command that has changed the cluster or exported its secrets. No field may hold a secret.
+type Action struct {
+	Command string `json:"command"`
+	// User and Host are not verified, because all operators share the cluster secret.
+	User string `json:"user"`
+	Host string `json:"host"`
+	// Subject names what Command does not, such as the ID of a new access key.
+	Subject string `json:"subject,omitempty"`
+}
+
+// RecordAction makes every running member log action. It does nothing while a member may support only version 1.
+func (o *Operator) RecordAction(ctx context.Context, action Action) error {
+	_, err := o.Commit(ctx, []clientv3.Cmp{control.HasMinimum(control.VersionKey, uint64(format.Version2))}, clientv3.OpPut(control.ActionKey, control.EncodeJSON(action)))
+	return err
+}
