@@ -29,11 +29,11 @@ follows the registration cannot be from an earlier boot.
 **A source that restarts forgets.** For a change this is exact and nearly free. A server executes a change only if its deadline names the present boot, so the first requests of a round, which are sent together, reach only boots that are older than all
 its acknowledgements. Only a resend can reach a later boot, and the earlier acknowledgements are then requested again. That costs one more round trip, as when a new proxy first meets servers that have run for less than an hour.
 
-**A read cannot do the same.** A new proxy sees every boot for the first time, and asking 9 holders again does not fit the 28 requests beside probes. A read therefore suspects only what its own clock places late in the read.
+**A read cannot do the same.** A new proxy sees every boot for the first time, and asking 9 holders again does not fit the 28 requests beside probes. A read therefore suspected only what its own clock placed late in the read. That [was wrong after a long suspension](bugs/suspended-read-counts-a-lost-marker.md), and pings have replaced the following rules.
 
 - The first rule suspected a server whose uptime was below the age of the read. Drift and latency made that true of servers that had started just before, and five tests failed with avoidable refusals.
-- The rule now has a margin of 2 s, and exempts voters, which cannot have restarted within a deadline. It is safe for undetected suspensions of up to 3 s.
-- A registration that is older than the read voids only a reply whose uptime proves it earlier. Otherwise a second restart would cost every read of an unconfirmed state a write-back for an hour.
+- The second had a margin of 2 s, and exempted voters, which cannot have restarted within a deadline. It was safe for undetected suspensions of up to 3 s.
+- A registration that is older than the read voided only a reply whose uptime proved it earlier. Otherwise a second restart would have cost every read of an unconfirmed state a write-back for an hour.
 
 At first every resend counted as possibly reaching a later boot. One lost connection in a ballot then repeated the whole round, and in seed 31223712 the repeated promises were lost and a conditional PUT was refused.
 A resend whose deadline names the same boot as the first request now voids nothing.

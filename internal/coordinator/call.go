@@ -27,6 +27,9 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 	if node == nil {
 		return false
 	}
+	if request.Kind == protocol.RequestPing {
+		return r.sendPing(slot, tag)
+	}
 	if request.NeedsDeadline() {
 		r.schedule.hasSentDeadline = true
 		// The prepare of a conditional change accompanies its lands, and cannot make it take effect.
@@ -107,6 +110,10 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		return
 	}
 	class, reply := token.getClass(), &r.event.reply
+	if class == classPing {
+		r.handlePingOutcome(token, payload, err)
+		return
+	}
 	r.outstanding[class].Remove(slot)
 	if err == nil && (r.operation != nil || class == classFetch) {
 		err = wire.DecodeSimilarReply(payload, reply, &r.described)
@@ -130,7 +137,7 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		if reply.State.Marker != nil || reply.State.Values != [protocol.RegisterCount]string{} {
 			r.described = reply.State
 		}
-		reply.OperationAge = r.now - r.schedule.start
+		reply.IsBootKnown = r.Nodes[slot].clock.Load().HasSeenBoot(reply.Clock.Boot, r.schedule.start)
 		r.recordReply(slot, reply)
 		r.operation.HandleReply(slot, token.getTag(), reply)
 	}

@@ -29,9 +29,9 @@ type Timing struct {
 // DefaultTiming is the production Timing.
 var DefaultTiming = Timing{Deadline: timeout.Deadline, ReclaimAge: timeout.ReclaimAge}
 
-// DriftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
-// DriftDivisor.
-const DriftDivisor = 100
+// driftDivisor bounds clock drift: the rates of two monotonic clocks differ by at most one part in
+// driftDivisor.
+const driftDivisor = 100
 
 // GetReplyTimeout returns how long an operation waits for first replies.
 func (t Timing) GetReplyTimeout() time.Duration { return t.Deadline * 2 / 5 }
@@ -69,7 +69,7 @@ func (t Timing) PostponeReplyTimeout(replyTimeout, due, now, deadline time.Durat
 
 // GetDeadlineWait returns how long a server waits, on its own clock, to outlast the deadline of
 // every operation that has already begun.
-func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/DriftDivisor }
+func (t Timing) GetDeadlineWait() time.Duration { return t.Deadline + 2*t.Deadline/driftDivisor }
 
 // GetGracePeriod returns how long a server keeps a retired fragment readable.
 func (t Timing) GetGracePeriod() time.Duration {
@@ -89,6 +89,8 @@ type PeerClock struct {
 	local  time.Duration
 	// latestSentAt is when the latest request was sent that the boot of remote has answered.
 	latestSentAt time.Duration
+	// bootSeenAt is when the first reply from that boot arrived.
+	bootSeenAt time.Duration
 }
 
 // Observe records that a reply stamped remote, to a request sent at the local monotonic time sentAt,
@@ -98,14 +100,22 @@ func (c *PeerClock) Observe(remote Instant, sentAt, now time.Duration) {
 		return
 	}
 	c.latestSentAt = max(c.latestSentAt, sentAt)
+	if remote.Boot != c.remote.Boot {
+		c.bootSeenAt = now
+	}
 	if remote.Boot != c.remote.Boot || remote.Uptime > c.Translate(now).Uptime {
 		c.remote, c.local = remote, now
 	}
+}
+
+// HasSeenBoot reports whether a reply from boot had arrived by the local time start.
+func (c *PeerClock) HasSeenBoot(boot BootID, start time.Duration) bool {
+	return c.remote.Boot == boot && c.bootSeenAt <= start
 }
 
 // Translate returns an instant that the server's clock has reached by the local time deadline.
 // Before the first sample it has boot 0, which every server refuses with a reply that is a sample.
 func (c *PeerClock) Translate(deadline time.Duration) Instant {
 	elapsed := deadline - c.local
-	return Instant{c.remote.Boot, c.remote.Uptime + elapsed - elapsed.Abs()/DriftDivisor}
+	return Instant{c.remote.Boot, c.remote.Uptime + elapsed - elapsed.Abs()/driftDivisor}
 }

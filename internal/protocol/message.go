@@ -22,6 +22,14 @@ const (
 	RequestReserve
 )
 
+// These values exist only between an Operation and its driver, which sends the ping of the transport for them.
+const (
+	// RequestPing asks a server for its clock, and names no key.
+	RequestPing RequestKind = 255
+	// StatusPingReply marks the Reply to RequestPing, in which only Clock is set.
+	StatusPingReply Status = 255
+)
+
 // IsOneWay reports whether a request of this kind gets no reply.
 func (k RequestKind) IsOneWay() bool { return k == RequestConfirm || k == RequestDiscard }
 
@@ -223,8 +231,8 @@ type Reply struct {
 
 	// Registrations lists the peers that have recently caught up from this server. It must not be modified.
 	Registrations []Registration
-	// OperationAge is set by the driver: the time since the Operation started. It is not sent.
-	OperationAge time.Duration
+	// IsBootKnown is set by the driver if it had a reply from the boot of Clock before the Operation started. It is not sent.
+	IsBootKnown bool
 
 	// Fragments all belong to FragmentVersion.
 	FragmentVersion VersionID

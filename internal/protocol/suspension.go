@@ -22,7 +22,7 @@ func (r ClockReading) DetectSuspension(next ClockReading) (isLocal, isRemote boo
 		return false, false
 	}
 	elapsed, shortest, longest := next.Remote.Uptime-r.Remote.Uptime, next.Earliest-r.Latest, next.Latest-r.Earliest
-	return elapsed > longest+longest.Abs()/DriftDivisor+minSuspension, elapsed < shortest-shortest.Abs()/DriftDivisor-minSuspension
+	return elapsed > longest+longest.Abs()/driftDivisor+minSuspension, elapsed < shortest-shortest.Abs()/driftDivisor-minSuspension
 }
 
 // ShortSuspension corrects the deadlines for one server after local suspensions that DetectSuspension misses. The server's
@@ -38,7 +38,7 @@ type ShortSuspension struct {
 func (s *ShortSuspension) RecordReading(next ClockReading, timing Timing) {
 	getUpperBound := func(local time.Duration) time.Duration {
 		elapsed := local - s.bound.Earliest
-		return s.bound.Remote.Uptime + elapsed + elapsed.Abs()/DriftDivisor
+		return s.bound.Remote.Uptime + elapsed + elapsed.Abs()/driftDivisor
 	}
 	if next.Remote.Boot != s.bound.Remote.Boot || next.Remote.Uptime < getUpperBound(next.Earliest) {
 		s.bound = next

@@ -14,6 +14,7 @@ Older files use [older terms](../README.md).
 - [A PUT ignored a late report of lost fragments](late-reply-hides-lost-fragments.md)
 - [With 5 servers down, a refused tag update made a tile unreadable](refused-update-blocks-reads.md)
 - [A short suspension of a proxy's machine extended a deadline](short-suspension-extends-deadline.md)
+- [A suspended read counted a marker that its server had lost](suspended-read-counts-a-lost-marker.md)
 - [Old disks brought back a deleted object](six-old-disks-undo-a-delete.md)
 - [Tag updates stopped the repair of an object and hid it from health](tag-updates-hide-incomplete-versions.md)
 - [A third failed server refused a long PUT](third-failure-refuses-long-put.md)

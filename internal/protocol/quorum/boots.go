@@ -2,10 +2,8 @@ package quorum
 
 import (
 	"math"
-	"time"
 
 	"ecstore/internal/base/mutation"
-	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
 )
 
@@ -19,9 +17,6 @@ import (
 // stands for the registrations that it has forgotten. The coordinator then asks the server again. A reply to a request that
 // was sent after the coordinator had learned of a boot cannot be from a boot that had ended before.
 
-// restartMargin covers the latency of a reply, which makes the boot of its server look later than it was.
-const restartMargin = timeout.Deadline * 2 / 5
-
 // replyIndex is the logical clock of a BootTracker: the number of replies that it has recorded.
 type replyIndex uint16
 
@@ -31,6 +26,8 @@ type trackedSlot struct {
 	clock protocol.Instant
 	// sentAt is the time of the latest request, and askedAt that of the request to which clock belongs.
 	sentAt, askedAt replyIndex
+	// pingedAt is the time of the latest ping.
+	pingedAt replyIndex
 	// startedBy is a time by which the boot of clock is known to have begun.
 	startedBy replyIndex
 	// namedBoot is the boot in the Deadline of the latest change, and namedAt the time of the first request that had it.
@@ -43,8 +40,6 @@ type trackedRegistration struct {
 	source, slot protocol.Slot
 	boot         protocol.BootID
 	seenAt       replyIndex
-	// minUptime is the least uptime of a reply that the registration can void.
-	minUptime time.Duration
 }
 
 // BootTracker finds the replies that must not count towards a CommitQuorum, because their server may since have caught up
@@ -55,8 +50,6 @@ type BootTracker struct {
 	// latestStart is the highest startedBy. It is 0, and registrations is empty, unless a server has restarted recently.
 	latestStart   replyIndex
 	registrations []trackedRegistration
-	// Restarted holds the slots whose boot may have begun late in a read.
-	Restarted protocol.SlotSet
 }
 
 // RecordRequests precedes the requests of a read to slots.
@@ -101,38 +94,43 @@ func (t *BootTracker) RecordChangeReply(assignment *protocol.Assignment, slot pr
 		t.latestStart = max(t.latestStart, s.startedBy)
 	}
 	for _, registration := range reply.Registrations {
-		t.recordRegistration(assignment, slot, registration, 0)
+		t.recordRegistration(assignment, slot, registration)
 	}
 }
 
-// RecordReadReply takes a reply with StatusOK, of which it uses Clock, ReplicaState, Registrations and OperationAge. isLatest says
-// that it answers the latest request to slot.
-//
-// A read cannot afford to ask again whenever it sees a boot for the first time, as each new proxy does. It uses the wait of catch-up
-// instead: a boot or a registration matters only if it came a deadline after the read began. The read suspects each one that is later
-// than restartMargin by its own clock, and each reply whose uptime proves it to precede a registration. It can therefore err only
-// after an undetected suspension of over 3 s, if the source has restarted too, or the server had started shortly before.
+// RecordReadReply takes a reply with StatusOK, of which it uses Clock, Registrations and IsBootKnown. isLatest says
+// that it answers the latest request to slot. A read names no boot, so only its reply proves that an unknown one has begun.
 func (t *BootTracker) RecordReadReply(assignment *protocol.Assignment, slot protocol.Slot, reply *protocol.Reply, isLatest bool) {
-	t.recordClock(slot, reply.Clock)
-	if !isLatest {
-		t.slots[slot].askedAt = 0
+	s := &t.slots[slot]
+	if t.recordClock(slot, reply.Clock) {
+		s.startedBy = t.now
+		if reply.IsBootKnown || reply.Clock.Uptime >= protocol.MaxOperationAge || mutation.IsDisabled("a read counts a new boot only with later replies") {
+			s.startedBy = 0
+		}
+		t.latestStart = max(t.latestStart, s.startedBy)
 	}
-	t.Restarted.Remove(slot)
-	isRestarted := reply.ReplicaState != protocol.ReplicaVoter && reply.Clock.Uptime+restartMargin < reply.OperationAge
-	if isRestarted && !mutation.IsDisabled("a server that restarts late in a read is no holder") {
-		t.Restarted.Add(slot)
+	if !isLatest {
+		s.askedAt = 0
 	}
 	for _, registration := range reply.Registrations {
-		var minUptime time.Duration
-		if age := reply.Clock.Uptime - registration.ProbedAt; age+restartMargin >= reply.OperationAge {
-			// A boot that began after the registration has run for less than this, so a reply with more is from an earlier one.
-			minUptime = age + timeout.Deadline + (age+timeout.Deadline)/protocol.DriftDivisor
-		}
-		t.recordRegistration(assignment, slot, registration, minUptime)
+		t.recordRegistration(assignment, slot, registration)
 	}
 }
 
-func (t *BootTracker) recordRegistration(assignment *protocol.Assignment, source protocol.Slot, registration protocol.Registration, minUptime time.Duration) {
+// RecordPingRequest follows the sending of a ping to slot.
+func (t *BootTracker) RecordPingRequest(slot protocol.Slot) { t.slots[slot].pingedAt = t.now }
+
+// RecordPingReply renews the latest reply of slot if the latest ping has reached the same boot, and reports whether it has.
+func (t *BootTracker) RecordPingReply(slot protocol.Slot, boot protocol.BootID) (isRenewed bool) {
+	s := &t.slots[slot]
+	if s.clock.Boot != boot && !mutation.IsDisabled("a ping renews only a reply of its own boot") {
+		return false
+	}
+	s.askedAt = max(s.askedAt, s.pingedAt)
+	return true
+}
+
+func (t *BootTracker) recordRegistration(assignment *protocol.Assignment, source protocol.Slot, registration protocol.Registration) {
 	slot, isHolder := assignment.FindSlot(registration.Node)
 	if !isHolder || mutation.IsDisabled("a registration voids the replies of earlier boots") {
 		return
@@ -146,25 +144,23 @@ func (t *BootTracker) recordRegistration(assignment *protocol.Assignment, source
 			seenAt = min(seenAt, known.seenAt)
 		}
 	}
-	t.registrations = append(t.registrations, trackedRegistration{source, slot, registration.Boot, seenAt, minUptime})
+	t.registrations = append(t.registrations, trackedRegistration{source, slot, registration.Boot, seenAt})
 }
 
 // FindSuspects returns those of slots whose latest reply cannot be counted together with the replies of the others.
 func (t *BootTracker) FindSuspects(slots protocol.SlotSet) protocol.SlotSet {
-	suspects := t.Restarted
+	var suspects protocol.SlotSet
 	if t.latestStart > 0 {
-		var latestStart replyIndex
 		for slot := range slots.All() {
-			latestStart = max(latestStart, t.slots[slot].startedBy)
-		}
-		for slot := range slots.All() {
-			if t.slots[slot].askedAt < latestStart {
-				suspects.Add(slot)
+			for other := range (slots &^ (1 << slot)).All() {
+				if t.slots[other].askedAt < t.slots[slot].startedBy {
+					suspects.Add(other)
+				}
 			}
 		}
 	}
 	for _, r := range t.registrations {
-		if s := &t.slots[r.slot]; slots.Contains(r.source) && s.clock.Boot != r.boot && s.askedAt < r.seenAt && s.clock.Uptime >= r.minUptime {
+		if s := &t.slots[r.slot]; slots.Contains(r.source) && s.clock.Boot != r.boot && s.askedAt < r.seenAt {
 			suspects.Add(r.slot)
 		}
 	}
@@ -178,4 +174,22 @@ func (t *BootTracker) FindSlotsToAskAgain(acknowledged protocol.SlotSet) protoco
 		return 0
 	}
 	return t.FindSuspects(acknowledged)
+}
+
+// hasQuorum reports whether CommitQuorum of holders can be counted together. It may leave out the latest boots.
+func (t *BootTracker) hasQuorum(holders protocol.SlotSet) bool {
+	for holders.Count() >= protocol.CommitQuorum {
+		if (holders &^ t.FindSuspects(holders)).Count() >= protocol.CommitQuorum {
+			return true
+		}
+		var latest protocol.Slot
+		var latestStart replyIndex
+		for slot := range holders.All() {
+			if t.slots[slot].startedBy >= latestStart {
+				latest, latestStart = slot, t.slots[slot].startedBy
+			}
+		}
+		holders.Remove(latest)
+	}
+	return false
 }

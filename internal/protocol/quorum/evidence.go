@@ -12,8 +12,10 @@ type Evidence struct {
 	Latest [protocol.SlotCount]protocol.StateID
 	// LatestHeld holds the indexes that each slot has of the version in latest.
 	LatestHeld Placements
-	// Suspects holds the slots whose servers may have lost the state in latest, and caught up without it.
-	Suspects protocol.SlotSet
+	// Boots shows which servers may have lost the state in latest, and caught up without it.
+	Boots BootTracker
+	// Doubted holds the suspects of boots that no ping is expected to clear.
+	Doubted protocol.SlotSet
 	// Confirmed merges what the coordinator and all servers know to be confirmed.
 	Confirmed protocol.StateID
 	// writeWatermark is the highest Consensus.WriteWatermark in any reply.
@@ -63,9 +65,14 @@ func (e *Evidence) RecordReport(slot protocol.Slot, reply *protocol.Reply) {
 	}
 }
 
-// FindHolders returns the slots that hold id or a newer state, by their latest reply.
-func (e *Evidence) FindHolders(id *protocol.StateID) (holders protocol.SlotSet) {
-	for slot := range (e.Replied &^ e.Suspects).All() {
+// FindHolders returns the slots that hold id or a newer state, by a reply that need not be repeated.
+func (e *Evidence) FindHolders(id *protocol.StateID) protocol.SlotSet {
+	return e.findReportedHolders(id) &^ e.Doubted
+}
+
+// findReportedHolders returns the slots that hold id or a newer state, by their latest reply.
+func (e *Evidence) findReportedHolders(id *protocol.StateID) (holders protocol.SlotSet) {
+	for slot := range e.Replied.All() {
 		if e.Latest[slot].Covers(id) {
 			holders.Add(slot)
 		}
@@ -82,7 +89,7 @@ func (e *Evidence) IsCommitted(id *protocol.StateID) bool {
 	for register := range protocol.TimestampCount {
 		single := protocol.StateID{Version: id.Version}
 		single.Metadata[register] = id.Metadata[register]
-		if !e.Confirmed.Covers(&single) && e.FindHolders(&single).Count() < protocol.CommitQuorum {
+		if !e.Confirmed.Covers(&single) && !e.Boots.hasQuorum(e.findReportedHolders(&single)) {
 			return false
 		}
 	}
@@ -128,6 +135,28 @@ func (e *Evidence) FindIndexes(slot protocol.Slot, state *protocol.State) protoc
 func (e *Evidence) MayWriteBack(state *protocol.State, intact protocol.SlotSet) bool {
 	return !state.IsLive() || intact.Count() >= protocol.DataFragmentCount || e.IsCommitted(&protocol.StateID{Version: state.ID.Version}) ||
 		mutation.IsDisabled("a write-back needs 10 intact fragments")
+}
+
+// HasUnconfirmedState reports whether the latest reply of some slot has a state that is not known to be confirmed.
+func (e *Evidence) HasUnconfirmedState() bool {
+	for slot := range e.Replied.All() {
+		if !e.Confirmed.Covers(&e.Latest[slot]) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasUnprovenQuorum reports whether a version or a state would be committed if no holder were a suspect.
+func (e *Evidence) HasUnprovenQuorum() bool {
+	for slot := range e.Replied.All() {
+		for _, id := range [...]protocol.StateID{{Version: e.Latest[slot].Version}, e.Latest[slot]} {
+			if e.FindHolders(&id).Count() >= protocol.CommitQuorum && !e.IsCommitted(&id) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // MustNotSpread reports whether the votes prove that version is not committed, and a conditional change has passed it. Its marker

@@ -199,5 +199,6 @@ const (
 	TagFollowUp
 	TagCommit
 	TagConfirm
+	TagPing
 	TagLand Tag = 16
 )

@@ -39,6 +39,7 @@ func (r *Read) followEpoch(previous *[protocol.SlotCount]protocol.NodeID, replyi
 		}
 		moveSource(slot, moved, &s.reported, &s.fetching, &s.writing, &r.Verified)
 		s.readOnly.Remove(slot)
+		r.pings.endPing(slot)
 		if !mutation.IsDisabled("the digest of a replaced server is discarded") {
 			r.digests.unmatched.Remove(slot)
 		}

@@ -14,7 +14,8 @@ import (
 // A partition is covered up to a bound if the servers that scanned that far are a quorum of Current.
 // A key is absent if the servers without an entry for it are such a quorum by themselves: one of them
 // holds the last acknowledged write or a newer state, which then is a confirmed tombstone. A key is
-// present if the entries are such a quorum and show a live state that is current and committed.
+// present if the entries are such a quorum and show a live state that is current and confirmed. Ten markers
+// do not suffice, because only a Read verifies that their servers have not lost them since; see BootTracker.
 type ListRound struct {
 	keys         protocol.KeyRange
 	partitions   []protocol.PartitionID
@@ -216,7 +217,7 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *protocol.ListEntry
 	watermarks := known.FindWatermarks(exhausted)
 	for _, entry := range entries {
 		isAboveEntry := func(watermark *protocol.State) bool { return watermark == nil || !entry.ID.Covers(&watermark.ID) }
-		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.IsCommitted(&entry.ID) || known.MayBeFenced(entry.ID.Version) {
+		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.Confirmed.Covers(&entry.ID) || known.MayBeFenced(entry.ID.Version) {
 			continue
 		}
 		if !entry.IsLive {

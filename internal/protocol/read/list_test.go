@@ -87,9 +87,9 @@ func TestListRoundMerge(t *testing.T) {
 			groups:   []listedGroup{{count: 9, records: []listedRecord{{key: "k", timestamp: 2, isDeleted: true, isUnconfirmed: true}}}},
 			expected: map[string]int64{"k": undecided},
 		},
-		"ten holders commit an unconfirmed version": {
+		"a read must verify the boots of ten holders of an unconfirmed version": {
 			groups:   []listedGroup{{count: 10, records: []listedRecord{{key: "k", timestamp: 2, isUnconfirmed: true}}}},
-			expected: map[string]int64{"k": 2},
+			expected: map[string]int64{"k": undecided},
 		},
 		"newer markers do not commit a PUT that may be fenced": {
 			groups:   []listedGroup{{count: 4, records: older}, {count: 4, records: []listedRecord{{key: "k", timestamp: 2, isUnconfirmed: true}}}, {count: 6, records: unfinished}},

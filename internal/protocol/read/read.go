@@ -76,7 +76,7 @@ type Read struct {
 	sources   sourceTable
 	digests   digestTable
 	wholeCopy copyRecord
-	boots     quorum.BootTracker
+	pings     pingTable
 	// candidates is in ascending order of version.
 	candidates []candidate
 	// targets is the buffer for decideResult.
@@ -143,7 +143,9 @@ func (r *Read) Start() {
 
 // HandleReply implements Operation.
 func (r *Read) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
-	if reply.Digest != (protocol.Digest{}) && r.digests.allowed.Contains(source) {
+	if tag == quorum.TagPing {
+		r.recordPing(source, reply.Clock.Boot)
+	} else if reply.Digest != (protocol.Digest{}) && r.digests.allowed.Contains(source) {
 		r.recordDigest(source, reply)
 	} else {
 		r.receiveReply(source, tag, reply)
@@ -199,6 +201,8 @@ func (r *Read) receiveReply(source protocol.Slot, tag quorum.Tag, reply *protoco
 // HandleError implements Operation.
 func (r *Read) HandleError(source protocol.Slot, tag quorum.Tag) {
 	switch {
+	case tag == quorum.TagPing:
+		r.recordPing(source, 0)
 	case !r.sources.isAwaited(source, tag):
 	case r.ClaimReconnect(source):
 		r.endRequest(source, sourceDisconnected)
@@ -217,6 +221,7 @@ func (r *Read) HandleTimer(timer quorum.Timer) {
 	r.hasHedged = true
 	r.Slow |= r.sources.getOutstanding() & protocol.AllSlots
 	r.sources.ageRequests(timer)
+	r.pings.agePings()
 	r.advance()
 }
 
@@ -229,9 +234,11 @@ func (r *Read) advance() {
 		r.targets, isDecided = r.decideResult(r.targets[:0], &r.result)
 		if isDecided {
 			r.Finish(nil)
+		} else if r.pingSuspects() {
+			return
 		} else if batch := r.planRequests(r.targets); batch.sources != 0 && r.sources.getBudget() > 0 {
 			r.sendBatch(&batch)
-		} else if r.sources.getOutstanding() != 0 {
+		} else if r.sources.getOutstanding()|r.pings.outstanding != 0 {
 			return
 		} else if !r.ignoresReplacedFences && !mutation.IsDisabled("a read returns a skipped version instead of a refusal") {
 			r.ignoresReplacedFences = true
@@ -254,7 +261,7 @@ func (r *Read) sendBatch(batch *requestBatch) {
 		digestSlots = r.chooseDigestSlots(batch)
 		r.digests.allowed = digestSlots
 	}
-	r.boots.RecordRequests(batch.sources & protocol.AllSlots)
+	r.Boots.RecordRequests(batch.sources & protocol.AllSlots)
 	for source := range batch.sources.All() {
 		request, bit := r.PrepareRequest(protocol.RequestRead), protocol.SlotSet(1)<<source
 		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
@@ -404,15 +411,4 @@ func (r *Read) receiveFragments(source protocol.Slot, c *candidate, fragments []
 			c.checksummed.Add(f.Index)
 		}
 	}
-}
-
-// recordBoot precedes the use of a valid reply. A suspect is no holder until it has answered a write-back. One that
-// is still a suspect then gets no second one.
-func (r *Read) recordBoot(source protocol.Slot, reply *protocol.Reply, isLatest bool) {
-	if source >= protocol.SlotCount {
-		return
-	}
-	r.boots.RecordReadReply(&r.Assignment, source, reply, isLatest)
-	r.Suspects = r.boots.FindSuspects(protocol.AllSlots)
-	r.sources.readOnly |= r.boots.Restarted & r.sources.writing & (1 << source)
 }

@@ -117,21 +117,44 @@ func (r *Recovery) queryKnownKeys(p *protocol.Partition, peers peerSet, keys []s
 		}
 	}
 	s.start, s.duration = start, r.host.Now().Uptime-start
-	s.discardSuspects(p)
-	return s, nil
+	return s, r.verifySuspects(p, s)
 }
 
-// discardSuspects ignores the markers of the servers that may have lost them and caught up during the query.
-func (s *inventoryQuery) discardSuspects(p *protocol.Partition) {
+// findSuspects returns the holders of query that may have lost their markers and caught up during it. knownBoots
+// holds the boot of each slot in an earlier query, and is updated.
+func (s *inventoryQuery) findSuspects(p *protocol.Partition, knownBoots *[protocol.SlotCount]protocol.BootID) protocol.SlotSet {
 	var boots quorum.BootTracker
+	var holders protocol.SlotSet
 	for slot, report := range s.holders {
 		if report != nil {
-			reply := protocol.Reply{Clock: report.clock, ReplicaState: report.replicaState, Registrations: report.registrations, OperationAge: s.duration}
+			reply := protocol.Reply{Clock: report.clock, Registrations: report.registrations, IsBootKnown: knownBoots[slot] == report.clock.Boot}
 			boots.RecordReadReply(&p.Assignment, protocol.Slot(slot), &reply, true)
+			knownBoots[slot] = report.clock.Boot
+			holders.Add(protocol.Slot(slot))
 		}
 	}
-	for slot := range boots.FindSuspects(protocol.AllSlots).All() {
-		if report := s.holders[slot]; report != nil && !mutation.IsDisabled("repair counts no marker of an earlier boot") {
+	return boots.FindSuspects(holders)
+}
+
+// verifySuspects probes the suspects of query. A server that still runs in the boot of its report has lost nothing since.
+func (r *Recovery) verifySuspects(p *protocol.Partition, query *inventoryQuery) error {
+	suspects := query.findSuspects(p, &r.knownBoots)
+	if suspects == 0 {
+		return nil
+	}
+	replies, err := r.probeSlots(p, suspects)
+	if err == nil {
+		query.discardSuspects(suspects, &replies)
+	}
+	return err
+}
+
+// discardSuspects ignores the markers of suspects, unless their later replies are from the same boots.
+func (s *inventoryQuery) discardSuspects(suspects protocol.SlotSet, replies *scanReplies) {
+	for slot := range suspects.All() {
+		report := s.holders[slot]
+		isRunning := replies[slot] != nil && replies[slot].Clock.Boot == report.clock.Boot
+		if !isRunning && !mutation.IsDisabled("repair counts no marker of an earlier boot") {
 			s.holders[slot], s.sources = nil, append(s.sources, report)
 		}
 	}

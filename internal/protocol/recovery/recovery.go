@@ -81,6 +81,8 @@ type Recovery struct {
 	drop        dropState
 	inheritance inheritance
 	watermarks  watermarkRound
+	// knownBoots holds the boot in the latest report of each slot.
+	knownBoots [protocol.SlotCount]protocol.BootID
 }
 
 // NewRecovery returns the Recovery of a partition. Its steps must not overlap.

@@ -207,6 +207,8 @@ func checkDroppedHandoffIsNotFetched(t *testing.T, hasUnfinishedTags bool) {
 		}
 		v2 := s.interrupt(requestPut, allSlots, host)
 		s.stop(span(10, 13))
+		// If host were asked after V1 has become the target, it would need one more request for the bytes of V2.
+		s.config.rotatesSlots = false
 		get := s.begin(1, requestGet)
 		s.requireState(get, v2, v2)
 		require.Len(t, get.driver.calls, protocol.SlotCount+commitQuorum-1, "first requests and write-backs of V2")

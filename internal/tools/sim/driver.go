@@ -164,6 +164,10 @@ func (d *driver) markSlow() {
 func (d *driver) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request) bool {
 	c := d.owner.cluster
 	s := c.getServer(d.getSourceNode(slot))
+	if request.Kind == protocol.RequestPing {
+		d.sendPing(slot, tag, s)
+		return true
+	}
 	call := &call{driver: d, server: s, slot: slot, tag: tag, request: *request, sentAt: c.now, sentUptime: d.owner.getUptime()}
 	if request.NeedsDeadline() {
 		request.Deadline = d.owner.peerClocks[s.index].Translate(d.deadline)
@@ -282,7 +286,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	if reply == nil {
 		d.operation.HandleError(call.slot, call.tag)
 	} else {
-		reply.OperationAge = owner.getUptime() - (d.deadline - timing.Deadline)
+		reply.IsBootKnown = owner.peerClocks[call.server.index].HasSeenBoot(reply.Clock.Boot, d.deadline-timing.Deadline)
 		d.operation.HandleReply(call.slot, call.tag, reply)
 	}
 	d.reportResult()

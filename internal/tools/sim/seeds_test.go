@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,17 +10,17 @@ import (
 	"ecstore/internal/testutil/knownissue"
 )
 
-// expectSeedViolation requires that seed fails with expectedDetail in its message. Any change of the simulated
-// messages or random draws changes the schedule of seed, so a passing seed does not prove a fix.
-func expectSeedViolation(t *testing.T, seed uint64, expectedDetail string) {
-	t.Helper()
-	_, violation := RunSeed(seed, nil)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Nil(t, violation) })
-	require.Contains(t, violation.Detail, expectedDetail)
-}
-
+// Beside the reservation of a failed update, an expiry needs 14 promises, but it does not wait for the last one.
 func TestKnownIssueOldReservedUpdateRefusesConditionOnTags(t *testing.T) {
-	expectSeedViolation(t, 970999619, "#12 a if data=5 tags=8 via p2 was refused (concurrent requests outbid every ballot)")
+	runScript(t, func(s *script) {
+		s.interrupt(requestUpdateTags, allSlots, 0)
+		s.wait(time.Minute)
+		s.observeReservation(1)
+		s.setLag(only(13), 150*time.Millisecond)
+		expiry := s.beginExpiry(1)
+		s.waitUntil("the expiry ends", func() bool { return expiry.outcome != outcomePending })
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, outcomeSuccess, expiry.outcome) })
+	})
 }
 
 // In this seed a completion is still running when overwriteUnreadableKeys reaches the record of its upload.

@@ -135,6 +135,12 @@ func (s *script) beginReadOfNineMarkers() (head *clientRequest, lateRead, lateCo
 	return s.begin(1, requestHead), lateRead, lateCommit
 }
 
+// introduceAllBoots gives a proxy a reply from every server, so that only a registration can make its next read ping one.
+func (s *script) introduceAllBoots(proxyIndex int) {
+	s.t.Helper()
+	s.requireOutcome(s.begin(proxyIndex, requestUpdateTags), outcomeSuccess)
+}
+
 // requireNoReturnFromNineMarkers requires that head, if it has returned the tombstone, has left that on 10 slots.
 func (s *script) requireNoReturnFromNineMarkers(head *clientRequest) {
 	s.t.Helper()
@@ -148,7 +154,8 @@ func (s *script) requireNoReturnFromNineMarkers(head *clientRequest) {
 //mutation:requires a registration voids the replies of earlier boots
 func TestReadOutlastsACatchUp(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.wait(time.Minute) // A read tells the boots of slot 0 apart by their uptimes.
+		s.wait(time.Minute)
+		s.introduceAllBoots(1)
 		head, lateRead, lateCommit := s.beginReadOfNineMarkers()
 		s.suspend(&s.proxies[1].process, longSuspension, func() { s.loseDiskAndCatchUp(only(0)) })
 		lateCommit.extendDeadlines(2 * longSuspension)
@@ -159,7 +166,7 @@ func TestReadOutlastsACatchUp(t *testing.T) {
 	})
 }
 
-//mutation:requires a server that restarts late in a read is no holder
+//mutation:requires a read counts a new boot only with later replies
 func TestReadOutlastsACatchUpWhoseSourceRestarts(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.wait(2 * timing.Deadline)
@@ -217,5 +224,56 @@ func TestLostConnectionRepeatsOnlyItsOwnBallot(t *testing.T) {
 			}
 		}
 		require.Equal(s.t, 2, ballotCount, "one prepare and one accept")
+	})
+}
+
+// The suspension covers the restart of slot 9 too, so by the clock of the read that server was running long before the read began.
+//
+//mutation:requires a read counts a new boot only with later replies
+//mutation:requires a ping renews only a reply of its own boot
+func TestReadOutlastsACatchUpAndTheRestartOfItsSource(t *testing.T) {
+	runScript(t, func(s *script) {
+		head, lateRead, lateCommit := s.beginReadOfNineMarkers()
+		s.suspend(&s.proxies[1].process, longSuspension, func() {
+			s.loseDiskAndCatchUp(only(0))
+			s.restart(only(9))
+		})
+		lateCommit.discard()
+		lateRead.release()
+		s.requireNoReturnFromNineMarkers(head)
+	})
+}
+
+// The lost boot of slot 0 has run for less time than the registration of its successor has existed.
+//
+//mutation:requires a registration voids the replies of earlier boots
+func TestReadOutlastsACatchUpSoonAfterAStart(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.restart(only(0))
+		s.waitForVoters(only(0))
+		s.introduceAllBoots(1)
+		head, lateRead, lateCommit := s.beginReadOfNineMarkers()
+		s.suspend(&s.proxies[1].process, time.Minute, func() { s.loseDiskAndCatchUp(only(0)) })
+		lateCommit.extendDeadlines(2 * time.Minute)
+		lateCommit.release()
+		lateRead.release()
+		s.requireOutcome(head, outcomeNotFound)
+		s.requireNoReturnFromNineMarkers(head)
+	})
+}
+
+// The proxy has seen no boot yet. Write-backs would also renew the replies, but they cost requests, and full disks refuse them.
+//
+//mutation:requires a read pings its suspects
+func TestNewProxyCountsTenHoldersWithoutAWriteBack(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.hold(confirmsTo(allSlots))
+		s.interrupt(requestDelete, allSlots, span(0, 9))
+		s.stop(span(10, 13))
+		head := s.begin(1, requestHead)
+		s.requireOutcome(head, outcomeNotFound)
+		for _, call := range head.driver.calls {
+			require.Equal(s.t, protocol.RequestRead, call.request.Kind)
+		}
 	})
 }
