@@ -18,10 +18,15 @@ Demoting the view in memory was rejected: the health report, and with it the com
 From cluster version 4, the command sends `WithdrawVotes` to every server that the new epoch leaves without a slot, and waits for all replies before the vote. A server that does not reply must be abandoned in the map.
 The flag is in memory, beside the view, and turns the replica state of each reply into "joining". It costs one atomic load per reply, which was not measured.
 
-A restart loses the flag. The server is then stale, but six such servers and four that missed the write would be 10 witnesses. A removed server therefore asks the control plane at each boot whether its map is current, and withdraws if it gets no answer within 1 s.
-One window remains: five or more removed servers would have to restart between their withdrawal and the publication, and then lose both the control plane and their peers.
+A restart loses the flag. The server is then stale, but six such servers and four that missed the write would be 10 witnesses. At first, a removed server asked the control plane at each boot whether its map was current, and withdrew if it got no answer within 1 s.
+
+**Third fix.** A server that restarted between its withdrawal and the publication found its map current, and counted again. A tester (a model) confirmed that with a test. The command now records each withdrawal in etcd before it sends it, and a removed server reads its
+records at each boot. A boot that has acknowledged the message ended before the next one read the records, so none is missed. The cost is one etcd write for each replaced slot. The earlier test of a start without the control plane
+passed without its fix, because its fake controller had already taken the server's slot.
+
+**The limit.** A server whose disk has not stored the map with its removal, and which starts without the control plane, has exactly the inputs of an ordinary restart during an outage of the control plane. It must vote in that case. The guarantees state this.
 
 Forwarding stays. A cluster at version 3 has nothing else, and it spares a proxy with the old map the requests to the replaced servers.
 
 **Tests.** `TestFailingServersForwardTheEpochOfTheMap`, `TestFailingServersForwardTheEpochOfAPeer`, `TestReadWithTheOldMapIsCurrentAfterAnAcceptedLoss`, `TestRemovedServersWithTheOldMapDoNotVoteAfterAnAcceptedLoss`,
-`TestFailingServerWithdrawsItsVotes`, `TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped` and `TestRemovedServerThatStartsWithoutTheControlPlaneDoesNotVote`. The tester's script found stale reads in 3 of 3 runs before the first fix, and in 0 of 8 after it.
+`TestFailingServerWithdrawsItsVotes`, `TestRemovedServerThatRestartsAfterItsWithdrawalDoesNotVote`, `TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped` and `TestRemovedServerThatStartsWithoutTheControlPlaneDoesNotVote`. The tester's script found stale reads in 3 of 3 runs before the first fix, and in 0 of 8 after it.

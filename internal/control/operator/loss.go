@@ -246,7 +246,7 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *Prober, cl
 		if err := m.AbandonRemovedHolders(partitions, down, proposer.Full); err != nil {
 			return err
 		}
-		if err := prober.withdrawVotes(ctx, cluster, m); err != nil {
+		if err := prober.withdrawVotes(ctx, cluster, m, o.RecordWithdrawal); err != nil {
 			return err
 		}
 		if proposer.ChooseAssignments(cluster.Map, m) > 0 {

@@ -11,6 +11,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
+	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -124,7 +125,8 @@ func (o *Operator) abandonSilentServers(ctx context.Context, credentials *securi
 
 // withdrawVotes precedes the vote on next, which abandons slots of cluster.Map. That begins epochs without a join, so the
 // servers without a slot in next could otherwise remain a quorum for a proxy with the old map. Servers of version 3 lack the message.
-func (p *Prober) withdrawVotes(ctx context.Context, cluster *health.Cluster, next *placement.Map) error {
+// record is control.Database.RecordWithdrawal.
+func (p *Prober) withdrawVotes(ctx context.Context, cluster *health.Cluster, next *placement.Map, record func(context.Context, protocol.NodeID, control.Withdrawal) error) error {
 	if cluster.Map.ClusterVersion < format.Version4 {
 		return nil
 	}
@@ -142,6 +144,9 @@ func (p *Prober) withdrawVotes(ctx context.Context, cluster *health.Cluster, nex
 				continue
 			}
 			calls.Go(func() error {
+				if err := record(ctx, id, control.Withdrawal{Partition: partition, Epoch: previous.Epoch}); err != nil {
+					return err
+				}
 				ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 				defer cancel()
 				message := rpc.Bytes(wire.AppendWithdrawVotes(nil, partition, previous.Epoch))

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/format"
+	"ecstore/internal/control"
 	"ecstore/internal/control/controltest"
 	"ecstore/internal/control/health"
 	"ecstore/internal/fetch"
@@ -199,10 +201,10 @@ func TestHungRemovedServerIsOnlyInspected(t *testing.T) {
 }
 
 func TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped(t *testing.T) {
-	var hasWithdrawn [protocol.SlotCount]atomic.Bool
+	var isRecorded, hasWithdrawn [protocol.SlotCount]atomic.Bool
 	m := startFakeHandlers(t, func(m *placement.Map, serverIndex int, payload []byte) []byte {
 		_, epoch, err := wire.DecodeWithdrawVotes(payload)
-		hasWithdrawn[serverIndex].Store(err == nil && epoch == m.Partitions[0].Epoch)
+		hasWithdrawn[serverIndex].Store(err == nil && epoch == m.Partitions[0].Epoch && isRecorded[serverIndex].Load())
 		return wire.AppendAcceptLossReply(nil, err)
 	})
 	next := m.Clone()
@@ -218,9 +220,13 @@ func TestAbandonedHoldersWithdrawTheirVotesOrAreDeclaredStopped(t *testing.T) {
 	cluster.Nodes[1].Status = nil
 	prober := NewOperatorProber(controltest.Credentials)
 	defer prober.Close()
-	require.ErrorContains(t, prober.withdrawVotes(t.Context(), cluster, next), "b has not withdrawn its votes")
+	record := func(_ context.Context, id protocol.NodeID, withdrawal control.Withdrawal) error {
+		isRecorded[id-1].Store(withdrawal == control.Withdrawal{Partition: 0, Epoch: m.Partitions[0].Epoch})
+		return nil
+	}
+	require.ErrorContains(t, prober.withdrawVotes(t.Context(), cluster, next, record), "b has not withdrawn its votes")
 	cluster.Nodes[1].IsAbandoned = true
-	require.NoError(t, prober.withdrawVotes(t.Context(), cluster, next))
+	require.NoError(t, prober.withdrawVotes(t.Context(), cluster, next, record))
 	for index := range hasWithdrawn {
 		require.Equal(t, index == 0, hasWithdrawn[index].Load(), "server_index=%d", index)
 	}

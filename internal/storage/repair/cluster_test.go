@@ -53,6 +53,8 @@ func TestMain(m *testing.M) {
 
 // fakeControl is a control plane whose controller acts on every change at once.
 type fakeControl struct {
+	// withdrawals may change only while no server starts.
+	withdrawals   map[protocol.NodeID][]control.Withdrawal
 	isUnreachable atomic.Bool
 
 	mutex      sync.Mutex
@@ -91,7 +93,12 @@ func (c *fakeControl) Subscribe() (<-chan struct{}, func()) {
 
 func (c *fakeControl) RequestRefresh() {}
 
-func (c *fakeControl) IsMapCurrent(context.Context) bool { return !c.isUnreachable.Load() }
+func (c *fakeControl) ReadWithdrawals(_ context.Context, node protocol.NodeID) ([]control.Withdrawal, error) {
+	if c.isUnreachable.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return c.withdrawals[node], nil
+}
 
 func (c *fakeControl) ClaimFirstStart(_ context.Context, node protocol.NodeID) (bool, error) {
 	c.mutex.Lock()

@@ -47,15 +47,22 @@ func (s *Service) handleWithdrawVotes(call rpc.Call, payload []byte) {
 	call.Reply(rpc.Bytes(wire.AppendAcceptLossReply(nil, err)))
 }
 
-// withdrawUncertainVotes applies to a removed server that starts without the control plane. It may have withdrawn
-// its votes in an earlier boot, and its map may lack the epoch that has followed.
-func (s *Service) withdrawUncertainVotes(ctx context.Context) {
+// repeatWithdrawals makes a removed server withdraw the votes that its earlier boots have withdrawn. If it cannot read
+// which those are, it withdraws all.
+func (s *Service) repeatWithdrawals(ctx context.Context) {
 	clusterMap := s.Control.GetMap()
 	node := clusterMap.GetNode(s.Node)
-	if node == nil || node.State != placement.StateRemoved || s.Control.IsMapCurrent(ctx) {
+	if node == nil || node.State != placement.StateRemoved {
 		return
 	}
-	for partition := range clusterMap.Partitions {
-		s.Server.GetMemory(protocol.PartitionID(partition)).WithdrawVotes(clusterMap.Partitions[partition].Epoch)
+	withdrawals, err := s.Control.ReadWithdrawals(ctx, s.Node)
+	if err != nil {
+		s.Server.GetLogger().Warn("this removed server casts no votes, because it cannot read its withdrawals from the control plane", "error", err)
+		for partition := range clusterMap.Partitions {
+			s.Server.GetMemory(protocol.PartitionID(partition)).WithdrawVotes(clusterMap.Partitions[partition].Epoch)
+		}
+	}
+	for _, withdrawal := range withdrawals {
+		s.Server.GetMemory(withdrawal.Partition).WithdrawVotes(withdrawal.Epoch)
 	}
 }

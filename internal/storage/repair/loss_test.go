@@ -45,19 +45,38 @@ func TestFailingServerWithdrawsItsVotes(t *testing.T) {
 	})
 }
 
+// restartRemovedServer removes a holder, and returns once it has started again. It calls whileStopped in between.
+func (c *failingQuorum) restartRemovedServer(whileStopped func(protocol.NodeID)) *testServer {
+	s := c.getHolders(failingQuorumKey)[protocol.VoteQuorum]
+	// The change bypasses the controller, which would take the slot from the server.
+	c.control.mutex.Lock()
+	c.control.clusterMap = c.control.clusterMap.Clone()
+	c.control.clusterMap.GetNode(s.node.ID).State = placement.StateRemoved
+	c.control.mutex.Unlock()
+	c.stop(s)
+	whileStopped(s.node.ID)
+	c.start(s)
+	c.waitUntil(func(t require.TestingT) {
+		_, err := c.client.GetPeer(uint32(s.node.ID), s.node.Address).Exchange(c.t.Context(), rpc.LaneRepair, rpc.Bytes(wire.AppendPing(nil)))
+		require.NoError(t, err)
+	})
+	return s
+}
+
 func TestRemovedServerThatStartsWithoutTheControlPlaneDoesNotVote(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		c := startFailingQuorum(t)
-		s := c.getHolders(failingQuorumKey)[protocol.VoteQuorum]
-		c.control.change(func(m *placement.Map, _ *control.Settings) { m.GetNode(s.node.ID).State = placement.StateRemoved })
-		c.stop(s)
-		c.control.isUnreachable.Store(true)
-		c.start(s)
-		c.waitUntil(func(t require.TestingT) {
-			_, err := c.client.GetPeer(uint32(s.node.ID), s.node.Address).Exchange(c.t.Context(), rpc.LaneRepair, rpc.Bytes(wire.AppendPing(nil)))
-			require.NoError(t, err)
-		})
-		c.requireNoVote(s)
+		c.requireNoVote(c.restartRemovedServer(func(protocol.NodeID) { c.control.isUnreachable.Store(true) }))
+	})
+}
+
+// The map of the server is current, because the epoch that follows the withdrawal is not published yet.
+func TestRemovedServerThatRestartsAfterItsWithdrawalDoesNotVote(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startFailingQuorum(t)
+		c.requireNoVote(c.restartRemovedServer(func(id protocol.NodeID) {
+			c.control.withdrawals = map[protocol.NodeID][]control.Withdrawal{id: {{Epoch: c.control.GetMap().Partitions[0].Epoch}}}
+		}))
 	})
 }
 

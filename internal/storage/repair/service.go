@@ -46,7 +46,7 @@ type Control interface {
 	GetSettings() control.Settings
 	Subscribe() (changes <-chan struct{}, unsubscribe func())
 	RequestRefresh()
-	IsMapCurrent(ctx context.Context) bool
+	ReadWithdrawals(ctx context.Context, node protocol.NodeID) ([]control.Withdrawal, error)
 	ClaimFirstStart(ctx context.Context, node protocol.NodeID) (bool, error)
 	ReportJoined(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
 	ReportCopied(ctx context.Context, node protocol.NodeID, partitions []control.PartitionEpoch) error
@@ -120,7 +120,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.peerAssignments = make([]atomic.Pointer[protocol.Assignment], len(s.workers))
 	s.scheduler.SetRate(config.Control.GetSettings().RepairBytesPerSecond)
 	s.moves.Store(new(findMoves(config.Control.GetMap(), config.Node)))
-	s.withdrawUncertainVotes(ctx)
+	s.repeatWithdrawals(ctx)
 	if err := s.loadPartitions(ctx); err != nil {
 		return nil, err
 	}
