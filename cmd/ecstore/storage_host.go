@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/heap"
@@ -117,15 +118,17 @@ func (h *storageHost) applyDisks(ctx context.Context, disks []clusterfile.Disk) 
 func (h *storageHost) superviseDisk(ctx context.Context, disk clusterfile.Disk, restartRequests <-chan struct{}) {
 	logger := slog.With("process", disk.Name)
 	defer logger.Info("stopped")
-	for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
+	delays := backoff.ExponentialBackOff{InitialInterval: minRestartDelay, MaxInterval: maxRestartDelay, Multiplier: 2}
+	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := h.serveDisk(ctx, disk, logger)
 		if ctx.Err() != nil {
 			return
 		}
 		if time.Since(startTime) > maxRestartDelay {
-			delay = minRestartDelay
+			delays.Reset()
 		}
+		delay := delays.NextBackOff()
 		logger.Error("the disk has stopped", "error", err, "restart_delay", delay)
 		select {
 		case <-time.After(delay):

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -22,7 +23,8 @@ const (
 // WaitForProxies returns once every entry under prefix has confirmed. It deletes those that exceed ReplicaTimeout.
 func (d Database) WaitForProxies(ctx context.Context, prefix, subject string, hasConfirmed func(*mvccpb.KeyValue) bool) error {
 	deadline := time.Now().Add(ReplicaTimeout)
-	for interval := MinReplicaPollInterval; ; interval = min(2*interval, MaxReplicaPollInterval) {
+	intervals := backoff.ExponentialBackOff{InitialInterval: MinReplicaPollInterval, MaxInterval: MaxReplicaPollInterval, Multiplier: 2}
+	for {
 		response, err := d.ReadKeys(ctx, prefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
@@ -38,7 +40,7 @@ func (d Database) WaitForProxies(ctx context.Context, prefix, subject string, ha
 				isWaiting = true
 			}
 		}
-		if !isWaiting || !Sleep(ctx, interval) {
+		if !isWaiting || !Sleep(ctx, intervals.NextBackOff()) {
 			return ctx.Err()
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -22,10 +21,11 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 			announce(bucket.Name)
 		}
 	}
-	for delay := MinRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	delays := newRetryBackoff(maxRetryDelay)
+	for {
 		response, err := c.ReadKeys(ctx, control.BucketPrefix, clientv3.WithPrefix())
 		if err == nil {
-			delay = MinRetryDelay
+			delays.Reset()
 			for _, entry := range response.Kvs {
 				announceEntry(entry)
 			}
@@ -39,7 +39,7 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 		if err != nil {
 			slog.Debug("not following the lifecycle rules", "error", err) // synchronize warns of the same cause.
 		}
-		if !control.Sleep(ctx, delay/2+rand.N(delay)) {
+		if !control.Sleep(ctx, delays.NextBackOff()) {
 			return
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
@@ -25,17 +25,24 @@ const (
 	refreshDelay = time.Second
 )
 
+// newRetryBackoff returns delays that double from MinRetryDelay to maxDelay. Each varies by up to a half, so that
+// the processes of a cluster do not reconnect at once.
+func newRetryBackoff(maxDelay time.Duration) *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: MinRetryDelay, MaxInterval: maxDelay, Multiplier: 2, RandomizationFactor: 0.5}
+}
+
 // synchronize follows etcd until Close. It sends ErrClusterMismatch to mismatches, unless an earlier load has
 // shown that the directory is right: the control plane is then the wrong one, and counts as unreachable.
 func (c *Client) synchronize(mismatches chan<- error) {
-	delay, maxDelay, hasLoaded := MinRetryDelay, maxRetryDelay, false
+	delays, hasLoaded := newRetryBackoff(maxRetryDelay), false
 	if c.Options.WithCatalog {
-		maxDelay = control.MaxProxyRetryDelay
+		delays.MaxInterval = control.MaxProxyRetryDelay
 	}
 	for {
 		revision, err := c.LoadState()
 		if err == nil {
-			delay, hasLoaded = MinRetryDelay, true
+			delays.Reset()
+			hasLoaded = true
 			err = c.watchState(revision)
 		}
 		if errors.Is(err, control.ErrClusterMismatch) && !hasLoaded && len(mismatches) == 0 {
@@ -44,10 +51,9 @@ func (c *Client) synchronize(mismatches chan<- error) {
 		if err != nil && err != errStateChanged && c.Lifetime.Err() == nil {
 			slog.Warn("not synchronized with the control plane", "error", err)
 		}
-		if !control.Sleep(c.Lifetime, delay/2+rand.N(delay)) {
+		if !control.Sleep(c.Lifetime, delays.NextBackOff()) {
 			return
 		}
-		delay = min(2*delay, maxDelay)
 	}
 }
 

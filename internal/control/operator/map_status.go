@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
@@ -102,14 +104,15 @@ func (c *MembershipChange) listTargets() []placement.Node {
 // pollServer repeats its request for as long as the server replies and does not follow the control plane yet.
 func (c *MembershipChange) pollServer(ctx context.Context, node *placement.Node, minVersion uint64) pollReply {
 	reply := pollReply{node: node.ID, err: context.DeadlineExceeded}
-	for interval := control.MinReplicaPollInterval; ; interval = min(2*interval, control.MaxReplicaPollInterval) {
+	intervals := backoff.ExponentialBackOff{InitialInterval: control.MinReplicaPollInterval, MaxInterval: control.MaxReplicaPollInterval, Multiplier: 2}
+	for {
 		status, err := c.servers.fetchMapStatus(ctx, c.maps[0], node)
 		if ctx.Err() != nil {
 			return reply
 		}
 		reply.status, reply.err = status, err
 		reply.isFollowing = err == nil && status.MembershipToken == c.token && status.MapVersion >= minVersion
-		if err != nil || reply.isFollowing || !control.Sleep(ctx, interval) {
+		if err != nil || reply.isFollowing || !control.Sleep(ctx, intervals.NextBackOff()) {
 			return reply
 		}
 	}
