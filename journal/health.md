@@ -21,7 +21,7 @@ can write, and the zero value of every field is the worst one.
 
 The first two were only argued. The second survives as the fallback of a new command that meets an old control member, with the same code.
 
-One round against 1,000 servers with 8,192 partitions takes 50 to 53 ms and 1.7 MB of reports (`go test ./internal/control -run none
+One round against 1,000 servers with 8,192 partitions takes 50 to 53 ms and 1.7 MB of reports (`go test ./internal/control/operator -run none
 -bench ProbeCluster -count 3 -cpu 4`, on a busy AMD EPYC; the servers are in the same process and send prepared reports).
 
 The first version asked only the storage servers, on the guess that a proxy's network fault would show in their backlogs. Seed 26 of

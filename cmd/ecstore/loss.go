@@ -43,7 +43,7 @@ type unreadableObject struct {
 	MayRecover bool `json:"may_recover"`
 }
 
-// useRemainingServers is useStore with a store that sends nothing to silent, which is from control.Operator.FindSilentServers.
+// useRemainingServers is useStore with a store that sends nothing to silent, which is from operator.Operator.FindSilentServers.
 // Each timeout or connection error of a read is then caused by a server whose disk does not count as lost.
 func (s *operatorSession) useRemainingServers(ctx context.Context, silent []protocol.NodeID, use func(object.Store) error) error {
 	mapCache, err := s.LoadMapCache(ctx)

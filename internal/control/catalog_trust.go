@@ -17,6 +17,7 @@ func IsCopyTrusted(sequence int64, copyVersion, clusterVersion format.Version) b
 	return copyVersion >= format.Version4 || clusterVersion < format.Version4 && !mirror.IsLaterTermStart(sequence)
 }
 
+// HasTrustedCatalog reports whether IsCopyTrusted holds for the catalog of s.
 func (s *State) HasTrustedCatalog(clusterVersion format.Version) bool {
 	return IsCopyTrusted(s.Catalog.LogSequence, s.ClusterMap.ClusterVersion, clusterVersion)
 }

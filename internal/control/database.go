@@ -49,7 +49,7 @@ type Access struct {
 	IsProxy bool
 }
 
-// Database holds the etcd operations that Client, Operator and the controller share.
+// Database holds the etcd operations that the packages client, operator and member share.
 type Database struct {
 	Etcd *clientv3.Client
 }
@@ -121,6 +121,7 @@ func (d Database) ReadKeys(ctx context.Context, key string, options ...clientv3.
 	return response, nil
 }
 
+// WrapError adds the endpoints to err, and the possible causes to a timeout.
 func (d Database) WrapError(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("control plane %v is unreachable, has no quorum or has another secret: %w", d.Etcd.Endpoints(), err)
@@ -198,6 +199,7 @@ func (d Database) ReadMap(ctx context.Context) (*placement.Map, error) {
 	return placement.Decode(value)
 }
 
+// ReadIdentity returns the cluster ID and the version of the current map.
 func (d Database) ReadIdentity(ctx context.Context) (*MapIdentity, error) {
 	value, _, err := d.ReadValue(ctx, MapVersionKey, ErrNotInitialized)
 	if err != nil {
@@ -206,6 +208,7 @@ func (d Database) ReadIdentity(ctx context.Context) (*MapIdentity, error) {
 	return DecodeJSON[MapIdentity]([]byte(MapVersionKey), value)
 }
 
+// ReadSettings returns the current settings.
 func (d Database) ReadSettings(ctx context.Context) (*Settings, error) {
 	value, _, err := d.ReadValue(ctx, SettingsKey, ErrNotInitialized)
 	if err != nil {
@@ -227,6 +230,7 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// Notify sends to channel unless that would block.
 func Notify(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
@@ -234,4 +238,5 @@ func Notify(channel chan<- struct{}) {
 	}
 }
 
+// ProcessStart is the origin of the monotonic times in this process.
 var ProcessStart = time.Now()

@@ -34,10 +34,6 @@ func (a Access) addIdentityHeaders(ctx context.Context, method string, request, 
 	return invoke(ctx, method, request, reply, connection, options...)
 }
 
-// A control plane can fall behind the catalog's log only by a restart on old directories, or by the write of a second control plane.
-// Each member therefore compares the catalog with the log from its start on, as a proxy with a lease does, and keeps the result in memory.
-// A proxy that cannot read the log relies on that result, so that it can start while the partitions of the log are unavailable.
-
 // CatalogConfirmedHeader is in the gRPC responses of a member whose logConfirmation is set.
 const CatalogConfirmedHeader = "ecstore-catalog-confirmed"
 

@@ -46,6 +46,7 @@ func (d Database) WaitForProxies(ctx context.Context, prefix, subject string, ha
 	}
 }
 
+// ReachabilityAnswer is a proxy's reply to ReachabilityRequestKey.
 type ReachabilityAnswer struct {
 	// RequestRevision is the revision of ReachabilityRequestKey before the pings.
 	RequestRevision int64 `json:"request_revision"`

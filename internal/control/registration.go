@@ -54,14 +54,17 @@ func (t *oldClientTracker) recordStep(sender string) {
 	}
 }
 
+// FormatControlKey returns the key of the Registration of a control member.
 func FormatControlKey(memberID uint64) string {
 	return fmt.Sprintf("%scontrol/%x", RegistrationPrefix, memberID)
 }
 
+// FormatStorageKey returns the key of the Registration of a storage server.
 func FormatStorageKey(node protocol.NodeID) string {
 	return fmt.Sprintf("%sstorage/%d", RegistrationPrefix, node)
 }
 
+// FormatProxyKey returns the key of the Registration of a proxy.
 func FormatProxyKey(instanceID string) string { return RegistrationPrefix + "proxy/" + instanceID }
 
 // MaintainRegistration keeps key registered until ctx ends or the cluster has format.Latest.

@@ -103,6 +103,7 @@ type Settings struct {
 // DefaultSettings are the settings of a new cluster.
 var DefaultSettings = Settings{DeadServerTimeout: 15 * time.Minute}
 
+// MapIdentity is the value of MapVersionKey.
 type MapIdentity struct {
 	ClusterID string `json:"cluster_id"`
 	Version   uint64 `json:"version"`
@@ -122,7 +123,7 @@ type Report struct {
 	Clean  []PartitionEpoch `json:"clean,omitempty"`
 }
 
-// EncodeJSON encodes the plain structs of this package, which cannot fail.
+// EncodeJSON encodes the plain structs of the control plane, which cannot fail.
 func EncodeJSON(value any) string {
 	data, err := json.Marshal(value)
 	if err != nil {

@@ -36,6 +36,7 @@ type snapshot struct {
 	AllowsLookahead bool `json:"allows_lookahead,omitempty"`
 }
 
+// WriteSnapshot stores s in the cache or backup file at path.
 func WriteSnapshot(path string, s *State) error {
 	stored := snapshot{Format: snapshotFormat, Map: s.ClusterMap.Encode(), Settings: s.Settings, Contents: s.Catalog.BuildCheckpoint().Contents}
 	for _, id := range s.Catalog.ListUndecryptedKeys() {
@@ -50,6 +51,7 @@ func WriteSnapshot(path string, s *State) error {
 	return fsutil.WriteFile(path, []byte(EncodeWithChecksum("", stored, s.ClusterMap.ClusterVersion)), 0o600)
 }
 
+// ReadSnapshot loads a file of WriteSnapshot.
 func ReadSnapshot(path string) (*State, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -58,6 +60,7 @@ func ReadSnapshot(path string) (*State, error) {
 	return DecodeSnapshot(path, data)
 }
 
+// DecodeSnapshot decodes data, the content of a file of WriteSnapshot. Errors name path.
 func DecodeSnapshot(path string, data []byte) (*State, error) {
 	data, err := removeChecksum(nil, bytes.TrimSpace(data))
 	if err != nil {

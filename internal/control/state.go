@@ -42,10 +42,12 @@ type State struct {
 	UnloggedRevocations map[string]*struct{}
 }
 
+// NewState returns a State with an empty catalog and no map.
 func NewState() *State {
 	return &State{Incarnations: map[protocol.NodeID]uint64{}, Catalog: catalog.NewContents(), UnloggedRevocations: map[string]*struct{}{}}
 }
 
+// Clone returns a copy of s that the caller may change before it publishes it.
 func (s *State) Clone() *State {
 	next := *s
 	next.Catalog = s.Catalog.Clone()
@@ -127,6 +129,7 @@ func applyEntry[T any](entries map[string]*T, name string, key, value []byte) er
 	return err
 }
 
+// DecodeLogSequence returns the number of the last change from the entry of LogSequenceKey.
 func DecodeLogSequence(entry *mvccpb.KeyValue) (int64, error) {
 	offset, err := strconv.ParseInt(string(entry.Value), 10, 64)
 	return offset + entry.Version, err

@@ -11,6 +11,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
+// ReadRequiredVersion returns the value of VersionKey, or version 1 if the key is absent.
 func (d Database) ReadRequiredVersion(ctx context.Context) (format.Version, error) {
 	response, err := d.ReadKeys(ctx, VersionKey)
 	if err != nil || len(response.Kvs) == 0 {
@@ -19,6 +20,7 @@ func (d Database) ReadRequiredVersion(ctx context.Context) (format.Version, erro
 	return DecodeVersion(response.Kvs[0].Value)
 }
 
+// DecodeVersion parses the value of VersionKey.
 func DecodeVersion(value []byte) (format.Version, error) {
 	version, err := strconv.ParseUint(string(value), 10, 16)
 	if err != nil {

@@ -33,10 +33,12 @@ func DecodeReservation(entry *mvccpb.KeyValue) (*WriteIntent, error) {
 	return r, err
 }
 
+// BuildEmptyChange returns the change that replaces that of r after a cancellation.
 func (r WriteIntent) BuildEmptyChange() catalog.Change {
 	return catalog.Change{Contents: catalog.Contents{LogSequence: r.Change.LogSequence}}
 }
 
+// IsPending is true while the reservation r exists.
 func (r WriteIntent) IsPending() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(ReservationKey), "=", r.CreateRevision)
 }

@@ -4,4 +4,4 @@
 
 **Cause.** The command failed unless membership was paused. **Fix.** It succeeds in that case, and leaves the map unchanged.
 
-**Test:** the restore in `internal/control/controller_test.go` resumes twice.
+**Test:** the restore in `internal/control/member/controller_test.go` resumes twice.

@@ -99,6 +99,7 @@ func (d DB) ReadState(ctx context.Context, reads ...clientv3.Op) (*control.State
 	return s, nil
 }
 
+// ReadCatalog returns a State with the catalog in etcd.
 func (d DB) ReadCatalog(ctx context.Context) (*control.State, error) {
 	return d.ReadState(ctx, clientv3.OpGet(control.CatalogPrefix, clientv3.WithPrefix()))
 }
@@ -207,6 +208,7 @@ func isUnchangedSince(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
 }
 
+// HasKey is true if key exists.
 func HasKey(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), ">", 0) }
 
 // CheckLogVersion fails below cluster version 3, at which a cluster only converts its data and raises its version.

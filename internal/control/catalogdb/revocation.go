@@ -51,6 +51,7 @@ func (d DB) CommitRevocation(ctx context.Context, id string) error {
 	return nil
 }
 
+// EmptyEdit adds an entry to the log without changing a bucket or an access key.
 var EmptyEdit = Edit{Key: control.AccessKeyPrefix, Apply: func(catalog.Contents) error { return nil }}
 
 // newRepeatedRevocation returns the edit that logs the revocation of id again, so that a replay survives the loss of either entry.

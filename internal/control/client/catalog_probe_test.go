@@ -76,7 +76,7 @@ func TestProbeAppliesAChangeInTwoRoundTrips(t *testing.T) {
 		l := controltest.NewMemoryLog()
 		client := newProbingClient(t, l)
 		l.StoreRevocation(t, 2)
-		require.Equal(t, 2, measureProbe(l, t, client))
+		require.Equal(t, 2, measureProbe(t, l, client))
 		require.NotContains(t, client.State.Load().Catalog.AccessKeys, "revoked")
 	})
 }
@@ -90,7 +90,7 @@ func TestProbeAppliesVersion1RevocationsInOneRoundTrip(t *testing.T) {
 		l.StoreVersion1Record(t, object.FormatRevocationKey("revoked"), "")
 		l.LostKey.Store(object.FormatRevocationKey("revoked"))
 		require.ErrorIs(t, client.ProbeLog(), object.ErrUnavailable)
-		require.Equal(t, 1, measureProbe(l, t, client))
+		require.Equal(t, 1, measureProbe(t, l, client))
 		require.NotContains(t, client.State.Load().Catalog.AccessKeys, "revoked")
 	})
 }
@@ -123,7 +123,7 @@ func TestListBucketsWithoutALeaseHasANewBucket(t *testing.T) {
 }
 
 // measureProbe returns the number of sequential reads in one probe. It requires a synctest bubble.
-func measureProbe(l *controltest.MemoryLog, t *testing.T, client *Client) (roundCount int) {
+func measureProbe(t *testing.T, l *controltest.MemoryLog, client *Client) (roundCount int) {
 	const latency = 100 * time.Millisecond
 	l.Store.InjectError = func(method, _ string) error {
 		if method == "Get" {

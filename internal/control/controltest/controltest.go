@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/object/objecttest"
 )
 
+// Credentials are those of every cluster in the tests of one process.
 var Credentials = security.GenerateCredentials()
 
 // MemoryLog is a catalog log in memory.
@@ -26,6 +27,7 @@ type MemoryLog struct {
 	LostKey       atomic.Value
 }
 
+// NewMemoryLog returns an empty log. Its calls fail while IsUnavailable is set, and for the key in LostKey.
 func NewMemoryLog() *MemoryLog {
 	l := &MemoryLog{Store: objecttest.NewStore()}
 	l.Log = mirror.NewLog(l.Store, Credentials)
@@ -47,6 +49,7 @@ type versionedStore struct {
 
 func (s versionedStore) GetClusterVersion() format.Version { return s.clusterVersion }
 
+// OpenAtVersion opens the same entries as a cluster at clusterVersion does.
 func (l *MemoryLog) OpenAtVersion(clusterVersion format.Version) *mirror.Log {
 	return mirror.NewLog(versionedStore{l.Store, clusterVersion}, Credentials)
 }
@@ -57,6 +60,7 @@ func (l *MemoryLog) StoreVersion1Record(t *testing.T, key, content string) {
 	require.NoError(t, err)
 }
 
+// StoreRevocation stores the revocation of the access key "revoked" as the entry sequence.
 func (l *MemoryLog) StoreRevocation(t *testing.T, sequence int64) {
 	revocation := catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{"revoked": nil}, LogSequence: sequence}
 	require.NoError(t, l.Log.StoreChange(sequence, catalog.Change{Contents: revocation}))

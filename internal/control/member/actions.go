@@ -10,7 +10,7 @@ import (
 )
 
 // logActions returns when ctx ends.
-func logActions(d control.Database, ctx context.Context) {
+func logActions(ctx context.Context, d control.Database) {
 	for {
 		for response := range d.Etcd.Watch(ctx, control.ActionKey) {
 			for _, event := range response.Events {

@@ -36,8 +36,8 @@ type controller struct {
 // run returns when ctx ends.
 func (c *controller) run(ctx context.Context) {
 	events := make(chan struct{}, 1)
-	go forwardEvents(c.Database, ctx, control.ReportPrefix, events)
-	go forwardEvents(c.Database, ctx, control.ClusterPrefix, events)
+	go forwardEvents(ctx, c.Database, control.ReportPrefix, events)
+	go forwardEvents(ctx, c.Database, control.ClusterPrefix, events)
 	for {
 		m, err := c.runStep(ctx)
 		if err != nil {
@@ -59,7 +59,7 @@ func (c *controller) run(ctx context.Context) {
 	}
 }
 
-func forwardEvents(d control.Database, ctx context.Context, prefix string, events chan<- struct{}) {
+func forwardEvents(ctx context.Context, d control.Database, prefix string, events chan<- struct{}) {
 	for {
 		for range d.Etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify()) {
 			control.Notify(events)
@@ -101,7 +101,7 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 		applyReports(m, reports)
 		base := m.Clone()
 		proposer := c.monitor.prober.NewProposer(ctx, base, latest.cluster)
-		if proposer.Pending, err = openPendingVotes(c.Database, ctx, m.Version); err != nil {
+		if proposer.Pending, err = openPendingVotes(ctx, c.Database, m.Version); err != nil {
 			return err
 		}
 		proposer.RecoverPendingVotes(m, c.recoveredPartitions)
@@ -121,8 +121,8 @@ func (c *controller) runStep(ctx context.Context) (*placement.Map, error) {
 
 // openPendingVotes returns a record that can be stored only while the map has mapVersion. No vote can thus begin
 // for a server whose drain has been committed since.
-func openPendingVotes(d control.Database, ctx context.Context, mapVersion uint64) (*succession.PendingVotes, error) {
-	pending, err := operator.ReadPendingVotes(d, ctx)
+func openPendingVotes(ctx context.Context, d control.Database, mapVersion uint64) (*succession.PendingVotes, error) {
+	pending, err := operator.ReadPendingVotes(ctx, d)
 	if err != nil {
 		return nil, err
 	}

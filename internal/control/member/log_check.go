@@ -12,6 +12,10 @@ import (
 	"ecstore/internal/placement"
 )
 
+// A control plane can fall behind the catalog's log only by a restart on old directories, or by the write of a second control plane.
+// Each member therefore compares the catalog with the log from its start on, as a proxy with a lease does, and keeps the result in memory.
+// A proxy that cannot read the log relies on that result, so that it can start while the partitions of the log are unavailable.
+
 // logConfirmation is set if the member's latest conclusive comparison has found no change that the catalog lacks.
 type logConfirmation struct{ atomic.Bool }
 
@@ -26,7 +30,7 @@ func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.Un
 // runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends.
 func (s *Server) runLogComparisons(ctx context.Context) {
 	var currentMap atomic.Pointer[placement.Map]
-	for refreshMap(s.local, ctx, &currentMap) != nil {
+	for refreshMap(ctx, s.local, &currentMap) != nil {
 		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
 			return
 		}
@@ -42,12 +46,12 @@ func (s *Server) runLogComparisons(ctx context.Context) {
 		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
 			return
 		}
-		_ = refreshMap(s.local, ctx, &currentMap) // The servers refuse a read with an outdated epoch.
+		_ = refreshMap(ctx, s.local, &currentMap) // The servers refuse a read with an outdated epoch.
 	}
 }
 
 // refreshMap stores the map in current, unless that has its version.
-func refreshMap(d control.Database, ctx context.Context, current *atomic.Pointer[placement.Map]) error {
+func refreshMap(ctx context.Context, d control.Database, current *atomic.Pointer[placement.Map]) error {
 	identity, err := d.ReadIdentity(ctx)
 	if previous := current.Load(); err != nil || previous != nil && previous.Version == identity.Version {
 		return err

@@ -47,7 +47,7 @@ type monitor struct {
 // run returns when ctx ends.
 func (m *monitor) run(ctx context.Context) {
 	changes := make(chan struct{}, 1)
-	go forwardEvents(m.DB.Database, ctx, control.ClusterPrefix, changes)
+	go forwardEvents(ctx, m.DB.Database, control.ClusterPrefix, changes)
 	for ctx.Err() == nil {
 		clusterMap, err := m.ReadMap(ctx)
 		settings, settingsErr := m.ReadSettings(ctx)
@@ -117,7 +117,7 @@ func (m *monitor) refreshUsage(ctx context.Context) {
 	for control.Sleep(ctx, usageInterval) {
 		var report *usage.Report
 		if latest := m.latest.Load(); latest != nil {
-			report, _ = operator.CollectUsage(m.DB, ctx, m.prober, latest.cluster.Map)
+			report, _ = operator.CollectUsage(ctx, m.DB, m.prober, latest.cluster.Map)
 		}
 		m.usage.Store(report)
 	}

@@ -188,7 +188,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() { s.maintainSpace(ctx) })
 	tasks.Go(func() { s.runUpgrade(ctx) })
 	tasks.Go(func() { s.runComparisons(ctx) })
-	tasks.Go(func() { logActions(s.local, ctx) })
+	tasks.Go(func() { logActions(ctx, s.local) })
 	if s.openLog != nil && !s.skipsLogComparisons {
 		tasks.Go(func() { s.runLogComparisons(ctx) })
 	}

@@ -20,6 +20,10 @@ import (
 	"ecstore/internal/placement"
 )
 
+// An upgrade has three steps. Once every process has registered and no old one sends requests, the required version rises, and servers
+// and control members refuse older clients. Once every server has made that durable, the cluster version rises to 3, at which the
+// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4.
+
 // runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
 // ends or the cluster has format.Latest.
 func (s *Server) runUpgrade(ctx context.Context) {
@@ -31,7 +35,7 @@ func (s *Server) runUpgrade(ctx context.Context) {
 		if !s.GetStatus().HasQuorum {
 			return 0, 0
 		}
-		status, oldProxies, err := operator.ReadUpgradeStatus(u.DB.Database, ctx)
+		status, oldProxies, err := operator.ReadUpgradeStatus(ctx, u.DB.Database)
 		if err == nil && status.ClusterVersion < format.Latest && s.GetStatus().Leader {
 			err = u.advanceUpgrade(ctx, status, oldProxies)
 		}

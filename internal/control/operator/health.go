@@ -71,7 +71,7 @@ type ClusterStatus struct {
 // AnswerHealthQuery probes the storage servers from this process.
 func (o *Operator) AnswerHealthQuery(ctx context.Context, prober *Prober, query HealthQuery) (*HealthAnswer, error) {
 	// In this order, a vote that is published between the two reads appears in at least one.
-	pending, err := ReadPendingVotes(o.DB.Database, ctx)
+	pending, err := ReadPendingVotes(ctx, o.DB.Database)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (o *Operator) AnswerHealthQuery(ctx context.Context, prober *Prober, query 
 	}
 	answer := &HealthAnswer{Status: ClusterStatus{ClusterID: m.ClusterID, MapVersion: m.Version}}
 	if query.WithUsage {
-		answer.Usage, err = CollectUsage(o.DB, ctx, prober, m)
+		answer.Usage, err = CollectUsage(ctx, o.DB, prober, m)
 		return answer, err
 	}
 	status := &answer.Status
@@ -92,7 +92,7 @@ func (o *Operator) AnswerHealthQuery(ctx context.Context, prober *Prober, query 
 	var proxyQuery errgroup.Group
 	if query.WithProxies {
 		proxyQuery.Go(func() (err error) {
-			proxies, err = queryProxies(o.DB.Database, ctx)
+			proxies, err = queryProxies(ctx, o.DB.Database)
 			return err
 		})
 	}
@@ -182,7 +182,7 @@ func (o *Operator) describeControlPlane(ctx context.Context, status *ClusterStat
 
 // queryProxies returns the reports of pings that began after the call. A proxy that does not answer
 // in time is not awaited again until it has answered.
-func queryProxies(d control.Database, ctx context.Context) (reports []health.ProxyReport, _ error) {
+func queryProxies(ctx context.Context, d control.Database) (reports []health.ProxyReport, _ error) {
 	request, err := d.Commit(ctx, nil, clientv3.OpPut(control.ReachabilityRequestKey, ""))
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 )
 
 // ReadPendingVotes returns a record without a Store function.
-func ReadPendingVotes(d control.Database, ctx context.Context) (*succession.PendingVotes, error) {
+func ReadPendingVotes(ctx context.Context, d control.Database) (*succession.PendingVotes, error) {
 	response, err := d.ReadKeys(ctx, control.PendingVotesKey)
 	if err != nil {
 		return nil, err

@@ -13,10 +13,6 @@ import (
 	"ecstore/internal/control"
 )
 
-// An upgrade has three steps. Once every process has registered and no old one sends requests, the required version rises, and servers
-// and control members refuse older clients. Once every server has made that durable, the cluster version rises to 3, at which the
-// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4.
-
 // UpgradeStatus is the progress towards the newest version that this program supports.
 type UpgradeStatus struct {
 	ClusterVersion format.Version `json:"cluster_version"`
@@ -46,12 +42,12 @@ func (s UpgradeStatus) String() string {
 
 // ReadUpgradeStatus returns the cluster version, and what keeps it from rising.
 func (o *Operator) ReadUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
-	status, _, err := ReadUpgradeStatus(o.DB.Database, ctx)
+	status, _, err := ReadUpgradeStatus(ctx, o.DB.Database)
 	return status, err
 }
 
 // ReadUpgradeStatus also returns the entries under ReplicaPrefix of the awaited proxies.
-func ReadUpgradeStatus(d control.Database, ctx context.Context) (status UpgradeStatus, oldProxies []*mvccpb.KeyValue, _ error) {
+func ReadUpgradeStatus(ctx context.Context, d control.Database) (status UpgradeStatus, oldProxies []*mvccpb.KeyValue, _ error) {
 	m, err := d.ReadMap(ctx)
 	if err != nil {
 		return status, nil, err

@@ -20,7 +20,7 @@ import (
 const usageReplyTimeout = 2 * time.Second
 
 // CollectUsage asks the storage servers of m for the usage of all buckets.
-func CollectUsage(d catalogdb.DB, ctx context.Context, prober *Prober, m *placement.Map) (*usage.Report, error) {
+func CollectUsage(ctx context.Context, d catalogdb.DB, prober *Prober, m *placement.Map) (*usage.Report, error) {
 	if err := m.ClusterVersion.Require(format.Version2, "the usage of buckets"); err != nil {
 		return nil, err
 	}

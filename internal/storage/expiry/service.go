@@ -23,7 +23,7 @@ import (
 // retryDelay follows a failed turn.
 const retryDelay = 5 * time.Second
 
-// Catalog is the part of control.Client that a Service uses.
+// Catalog is the part of client.Client that a Service uses.
 type Catalog interface {
 	WatchLifecycles(ctx context.Context, announce func(bucketName string))
 	ReadCurrentBucket(ctx context.Context, name string) (*catalog.Bucket, error)

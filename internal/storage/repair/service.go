@@ -40,7 +40,7 @@ func countSlots(clusterMap *placement.Map, node protocol.NodeID) (slotCount int)
 	return slotCount
 }
 
-// Control is the part of control.Client that a Service uses.
+// Control is the part of client.Client that a Service uses.
 type Control interface {
 	GetMap() *placement.Map
 	GetSettings() control.Settings
