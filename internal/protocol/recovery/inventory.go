@@ -139,7 +139,7 @@ func (s *inventoryQuery) findSuspects(p *protocol.Partition, knownBoots *[protoc
 // verifySuspects probes the suspects of query. A server that still runs in the boot of its report has lost nothing since.
 func (r *Recovery) verifySuspects(p *protocol.Partition, query *inventoryQuery) error {
 	suspects := query.findSuspects(p, &r.knownBoots)
-	if suspects == 0 {
+	if suspects == 0 || !query.hasUnconfirmedState() {
 		return nil
 	}
 	replies, err := r.probeSlots(p, suspects)
@@ -147,6 +147,15 @@ func (r *Recovery) verifySuspects(p *protocol.Partition, query *inventoryQuery) 
 		query.discardSuspects(suspects, &replies)
 	}
 	return err
+}
+
+// hasUnconfirmedState reports whether a holder has a state that it has not confirmed. Any other state was committed before
+// its holder replied, so a later catch-up of that holder adopts it.
+func (s *inventoryQuery) hasUnconfirmedState() bool {
+	isUnconfirmed := func(entry protocol.ScanEntry) bool { return !entry.Confirmed.Covers(&entry.State.ID) }
+	return slices.ContainsFunc(s.holders[:], func(report *serverReport) bool {
+		return report != nil && slices.ContainsFunc(report.entries, isUnconfirmed)
+	})
 }
 
 // discardSuspects ignores the markers of suspects, unless their later replies are from the same boots.
