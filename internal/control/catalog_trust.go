@@ -6,7 +6,7 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 )
 
-// Before cluster version 4, the rehearsal of a restore had the ID of the real cluster, and could begin a log term of the log
+// Before cluster version 4, the rehearsal of a restore had the ID of the real cluster, and could begin a term of the log
 // without the storage servers. A copy of the catalog from such a release may thus have a number that hides real changes.
 // An untrusted copy counts as having no change, so the log alone supplies the catalog.
 

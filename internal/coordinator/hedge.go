@@ -15,9 +15,9 @@ const (
 	// A request that may read the disk costs diskCost, and any other voteCost.
 	voteCost, diskCost = 50, 500
 	maxHedgeTokens     = 256 * diskCost
-	// pressuredHedgeTokens are not refilled while disks are under pressure, since the whole reserve would fill their queues.
+	// pressuredHedgeTokens of the budget stay used while disks are under pressure, since the whole reserve would fill their queues.
 	pressuredHedgeTokens = maxHedgeTokens * 3 / 4
-	// A reply repays its cost divided by one of these.
+	// A reply refills its cost divided by one of these.
 	repaymentDivisor, congestedRepaymentDivisor = 10, 50
 	// shedBackoff is shorter than the queue of a server that sheds.
 	shedBackoff = 20 * time.Millisecond

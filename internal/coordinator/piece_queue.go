@@ -105,7 +105,7 @@ func (p *PiecePermit) tryAdmission(now time.Duration) {
 	}
 }
 
-// checkServerWindows reports whether enough servers have room for p, and whether that needs their excess bytes.
+// checkServerWindows reports whether enough servers have capacity for p, and whether p must exceed their windows for that.
 func (p *PiecePermit) checkServerWindows(now time.Duration) (hasCapacity, usesExcessBytes bool) {
 	if p.hasEnoughSlots(func(n *Node) bool { return n.hasWindowRoom(now) }) {
 		return true, false

@@ -191,12 +191,12 @@ type MetadataRequest struct {
 	IsAmendment    bool
 	KeepsAge       bool
 	Tags           *string
-	// Checksum register, if not empty, follows ChecksumSeparator in Info.Headers until another replaces it. A Store that cannot keep
+	// ChecksumRegister, if not empty, follows ChecksumSeparator in Info.Headers until another replaces it. A Store that cannot keep
 	// it ignores it, so the result of ComputeHeaders must have the same information.
 	ChecksumRegister string
 }
 
-// ChecksumSeparator precedes MetadataRequest.Checksum register, which must not contain it.
+// ChecksumSeparator precedes MetadataRequest.ChecksumRegister, which must not contain it.
 const ChecksumSeparator = protocol.ChecksumSeparator
 
 // SplitDate separates what follows the first ChecksumSeparator in Info.Headers into the checksum register and a date. A Store may put

@@ -19,7 +19,7 @@ import (
 
 // markerComparison names the servers of one partition whose markers are compared.
 type markerComparison struct {
-	// failing holds the non-empty replicas and first predecessors whose disks fail writes, and non-empty replicas the working non-empty replicas.
+	// failing holds the non-empty replicas and first predecessors whose disks fail writes, and nonEmptyReplicas the working ones.
 	failing, nonEmptyReplicas []protocol.NodeID
 }
 

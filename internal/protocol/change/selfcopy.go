@@ -24,7 +24,7 @@ type SelfCopy struct {
 	KeepsAge bool
 	// Tags, if not nil, replaces the tags in the same commit.
 	Tags *string
-	// Checksum register, if not empty, replaces the checksum register in the same commit.
+	// ChecksumRegister, if not empty, replaces the checksum register in the same commit.
 	ChecksumRegister string
 }
 

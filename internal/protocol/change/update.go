@@ -22,7 +22,7 @@ type UpdateOptions struct {
 
 	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
 	tags *string
-	// checksum register, if not empty, replaces RegisterChecksum in that commit.
+	// checksumRegister, if not empty, replaces RegisterChecksum in that commit.
 	checksumRegister string
 	// restartsAge advances RegisterStoredTime in that commit.
 	restartsAge bool

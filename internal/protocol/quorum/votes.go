@@ -11,8 +11,8 @@ import (
 // any write that was acknowledged before the operation began.
 type Votes struct {
 	First [protocol.SlotCount]protocol.State
-	// Replied is the set of valid entries of first. non-empty replicas is its subset of voters and of
-	// servers that restarted with a disk, and voters a subset of that.
+	// Replied is the set of valid entries of First. NonEmptyReplicas is its subset of voters and of
+	// servers that restarted with a disk, and Voters a subset of that.
 	Replied, NonEmptyReplicas, Voters protocol.SlotSet
 	// HasDisagreed says that two first replies have had different states.
 	HasDisagreed bool
@@ -82,7 +82,7 @@ func (v *Votes) HasQuorum(exhausted bool) bool {
 }
 
 // findWatermark returns the reply with the oldest current value of register, or nil without a quorum.
-// Every state at or above it is current too.
+// Every state at or above it is current too. The result belongs to one read, and is unrelated to the stored watermarks.
 func (v *Votes) findWatermark(register protocol.Register, exhausted bool) *protocol.State {
 	watermark := v.selectOldest(v.Voters, getVoteQuorum(), register)
 	if !exhausted {
@@ -197,8 +197,8 @@ func (v *Votes) ProvesAbsence(version protocol.Version) bool {
 	return v.Replied == protocol.AllSlots && reporters != 0 && !v.First[reporters.GetLowest()].IsLive()
 }
 
-// AssembleState returns the oldest current state of version, which must be at or above the watermarks. The
-// oldest is the one most likely to be committed. If no first reply has version, the result is probed.
+// AssembleState returns the oldest current state of version, which must be at or above watermarks, the result of FindWatermarks.
+// The oldest is the one most likely to be committed. If no first reply has version, the result is probed.
 func (v *Votes) AssembleState(version protocol.Version, watermarks *[protocol.TimestampCount]*protocol.State, probed *protocol.State) protocol.State {
 	if !v.HasDisagreed && watermarks[0].ID.Version == version {
 		return *watermarks[0]

@@ -8,9 +8,9 @@ import (
 // The planner decides how a Read spends its requests. A bad plan can cause a refusal, but no wrong answer, and no
 // function of the planner changes the Read. It has three stages:
 //
-//   - readvotes.go asks slots for their votes. Nearly every read ends there.
-//   - readtarget.go prices each current version, and completes the cheapest by fetches and write-backs.
-//   - readsearch.go sends queries, if the replies show no way to complete any.
+//   - votes.go asks slots for their votes. Nearly every read ends there.
+//   - target.go prices each current version, and completes the cheapest by fetches and write-backs.
+//   - search.go sends queries, if the replies show no way to complete any.
 
 // requestBatch is one request to each of sources.
 type requestBatch struct {

@@ -49,7 +49,7 @@ func RemoveLines(encoded string) string {
 	return h.Encode()
 }
 
-// AdvanceDate is the advanceDate parameter of object.Store.UpdateHeaders.
+// AdvanceDate implements object.MetadataRequest.AdvanceDate.
 func AdvanceDate(encoded string, date time.Time) string {
 	h, err := DecodeHeaders(encoded)
 	if err != nil {

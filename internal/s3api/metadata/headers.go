@@ -73,12 +73,12 @@ func (h Headers) Encode() string {
 	return string(prefix[:]) + h.Lines
 }
 
-// EncodeChecksum returns the stored form of Headers.Checksum, for its line and for object.MetadataRequest.Checksum register.
+// EncodeChecksum returns the stored form of Headers.Checksum, for its line and for object.MetadataRequest.ChecksumRegister.
 func EncodeChecksum(value checksum.Value) string {
 	return value.Algorithm.String() + " " + value.String()
 }
 
-// DecodeHeaders reverses Encode, and applies the Checksum of a checksum register and the date that follows it. It allocates only for a Checksum.
+// DecodeHeaders reverses Encode, and applies the checksum register and the date that follow the encoded headers. It allocates only for a Checksum.
 func DecodeHeaders(encoded string) (Headers, error) {
 	if len(encoded) < 9 || encoded[0] != formatVersion {
 		return Headers{}, ErrCorrupt

@@ -30,7 +30,7 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
-	// isCanceled says that it was an error, and isCorrupt that the reply showed a fragment to be corrupt.
+	// isCanceled says that the Operation got an error instead of a reply, and isCorrupt that the reply showed a fragment to be corrupt.
 	isCanceled, isCorrupt bool
 	// hasFailedProbe says that the server found a fragment of the probed version corrupt.
 	hasFailedProbe bool
