@@ -87,7 +87,7 @@ func (s *Store) resolveSources(o *operation) error {
 		size += fragment.Size
 		o.Children = append(o.Children, logrecord.Extent{End: size, Location: fragment.Location})
 	}
-	// o.key aliases o.encoded, so the new encoding needs another buffer.
+	// o.Key aliases o.encoded, so the new encoding needs another buffer.
 	o.encoded = o.Encode(make([]byte, 0, cap(o.encoded)))
 	return nil
 }

@@ -45,7 +45,7 @@ func (op *opener) noteFragmentDamage(format string, arguments ...any) {
 	}
 }
 
-// replayLog applies the groups after s.applied. No other goroutine is running yet.
+// replayLog applies the groups after Store.applied. No other goroutine is running yet.
 func (op *opener) replayLog() error {
 	op.isReplaying = true
 	defer func() { op.isReplaying, op.targetReader = false, logrecord.GroupReader{} }()

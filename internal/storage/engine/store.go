@@ -23,7 +23,7 @@ import (
 // changes the files.
 //
 // The lock order is compactor.mutex, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
-// Index.PublishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
+// statelog.Index.PublishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
 // completions, and only the mutexes of the compactor and of the capacityAccount are held during I/O. Reading a cached key
 // or a single-record fragment takes neither applyMutex nor Store.mutex.
 type Store struct {

@@ -51,7 +51,7 @@ func (w *watchdog) reportFailure(cause error) {
 	}
 }
 
-// forwardFailure is not in s.background, so that the callback can call Close.
+// forwardFailure is not in Store.background, so that the callback can call Close.
 func (w *watchdog) forwardFailure() {
 	select {
 	case cause := <-w.failures:

@@ -167,7 +167,7 @@ func SplitRecords(header *GroupHeader, group []byte) iter.Seq2[protocol.Location
 	}
 }
 
-// NoPredecessor is the GroupHeader.previous of a segment outside the log: one of compaction or of the fragment log.
+// NoPredecessor is the GroupHeader.Previous of a segment outside the log: one of compaction or of the fragment log.
 var NoPredecessor = Position{Segment: math.MaxUint64}
 
 func (p Position) IsAfter(other Position) bool {

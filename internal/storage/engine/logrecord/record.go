@@ -86,7 +86,7 @@ func (r *Record) HasKeyState() bool {
 	return r.Kind != 0 && r.Kind != KindNamed && r.Kind != KindReference
 }
 
-// Encode overwrites destination with the encoding of r, and makes r.key and r.data alias it.
+// Encode overwrites destination with the encoding of r, and makes r.Key and r.Data alias it.
 func (r *Record) Encode(destination []byte) []byte {
 	destination = r.AppendTo(destination[:0])
 	_, lengthBytes := binary.Uvarint(destination[HeaderBytes+1:])

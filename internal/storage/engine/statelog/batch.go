@@ -51,7 +51,7 @@ func (b *Batch) Reset(index *Index) {
 	*b = Batch{index: index, Next: index.Committed, Data: b.Data[:0], updates: b.updates[:0], readMemory: b.readMemory}
 }
 
-// PutState adds the state of key, whose hash is hash, in place of previous. It returns the StoredState.liveBytes of the new record.
+// PutState adds the state of key, whose hash is hash, in place of previous. It returns the StoredState.LiveBytes of the new record.
 func (b *Batch) PutState(key string, hash uint64, state *protocol.KeyState, summary *Summary, previous StoredState) (liveBytes int32) {
 	r := Record{Kind: KindRemoval, Key: key}
 	if previous.Summary.Exists() {
@@ -146,7 +146,7 @@ func (b *Batch) shouldCompact(allowanceBytes, limit int64) bool {
 	return b.index.Committed.End <= limit
 }
 
-// Write makes the records durable. They count once a checkpoint record has b.next.
+// Write makes the records durable. They count once a checkpoint record has b.Next.
 func (b *Batch) Write() error {
 	if b.isWritten || len(b.Data) == 0 {
 		return nil

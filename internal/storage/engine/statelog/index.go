@@ -177,7 +177,7 @@ func (x *Index) clearTables() {
 	}
 }
 
-// Close sets isClosed first, so that a reader which finds no entry can tell that from an absent key.
+// Close sets IsClosed first, so that a reader which finds no entry can tell that from an absent key.
 func (x *Index) Close() {
 	x.IsClosed.Store(true)
 	x.clearTables()

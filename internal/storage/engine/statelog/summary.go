@@ -5,7 +5,7 @@ import "ecstore/internal/protocol"
 // Sequence numbers the applied changes of one store, from 1.
 type Sequence uint64
 
-// Filter selects the keys of ScanPartition.
+// Filter selects the keys of engine.Store.ScanPartition.
 type Filter uint8
 
 // The values are part of the format.
