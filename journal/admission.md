@@ -172,7 +172,7 @@ The machine became faster during the first four runs.
 | The same beside 3,000 flooding connections | | 47, 6, 14 ms |
 | The same beside 16 listers | | 24, 40, 49 ms |
 
-With 1,024 operations in progress, replies on this machine take 3 to 5 ms, so a target of 10 ms never applied. It is now 3 ms once the load
+With 1,024 operations in progress, replies on the benchmark machine take 3 to 5 ms, so a target of 10 ms never applied. It is now 3 ms once the load
 is 1,400. On 8 cores, pacing cut the p99 beside 16 listers from 261, 336 and 295 ms to 89, 54 and 43, against 19 to 27 without them.
 
 Recovery from 75% of saturation stays slow with retries. Each second of backlog, in the proxy or in its clients, takes four to work off.
