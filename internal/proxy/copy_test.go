@@ -111,6 +111,15 @@ func testReadRestoresMissingCopy(t *testing.T) {
 	f.waitForCopy(key, false)
 	f.waitForRequestCount(key, protocol.VoteQuorum)
 	checkContent(t, f.Proxy, key, body, func(int) {})
+
+	// The restored copy outlasts a restart, and the read needs its holder once the parity slots are down.
+	f.getCopyHolder(key).Stop()
+	f.getCopyHolder(key).Start(protocol.ReplicaVoter)
+	f.waitForCopy(key, true)
+	for slot := protocol.Slot(protocol.DataFragmentCount); slot < protocol.SlotCount; slot++ {
+		f.servers.GetHolder(key, slot).Stop()
+	}
+	checkContent(t, f.Proxy, key, body, func(int) {})
 }
 
 func TestCorruptCopyIsNotReturned(t *testing.T) {

@@ -77,6 +77,11 @@ func TestOfflineUpgradeWithOneServerDown(t *testing.T) {
 		u.waitForVersion(format.Latest)
 		u.requireServedManifest(expected, failed)
 		requireVersion2Features(u.t, u.NewS3Client(0), expected)
+		u.WaitUntil("the slots of "+failed+" have moved", func() bool {
+			clusterMap, err := u.operator.ReadMap(u.t.Context())
+			require.NoError(u.t, err)
+			return clusterMap.CountSlots()[clusterMap.FindNode(failed).ID] == 0
+		})
 		// The server converts its store although it has missed the whole upgrade.
 		u.Restart(failed)
 		requireLatestStoreFormat(u.t, u.Cluster)
