@@ -114,7 +114,7 @@ func DecodeKeyState(value []byte, boots *BootTable) (protocol.KeyState, Summary,
 	return b.State, summary, err
 }
 
-// Decode overwrites b.state, which shares no memory with value.
+// Decode overwrites b.State, which shares no memory with value.
 func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 	reader, boots, state := diskformat.NewReader(value), table.GetBoots(), &b.State
 	id := &state.State.ID

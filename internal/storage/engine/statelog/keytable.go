@@ -34,7 +34,7 @@ type KeyTable struct {
 	slots            []TableEntry
 	homeCount, count int
 	// summaries bounds the sequences and the flags of each run of slots from above, in the layout of
-	// TableEntry.packed, so that a scan skips most runs. A scan makes a bound exact, under the read lock.
+	// TableEntry.Packed, so that a scan skips most runs. A scan makes a bound exact, under the read lock.
 	summaries []atomic.Uint64
 	// address and prefetchHomeCount repeat the fields above for PrefetchEntry, which tolerates any mixture.
 	address           atomic.Uintptr

@@ -29,7 +29,7 @@ func GetFragmentAddress(state *protocol.KeyState) FragmentAddress {
 	return SeveralFragments
 }
 
-// The fields of TableEntry.packed, from its lowest bit.
+// The fields of TableEntry.Packed, from its lowest bit.
 const (
 	SequenceBits  = 47
 	ConsensusFlag = 1 << 47
@@ -102,5 +102,5 @@ func (e *TableEntry) GetHeldIndex() (_ protocol.Slot, isSettled bool) {
 	return held - 1, held != 0 && e.Digest != 0
 }
 
-// filterFlags has the bits of TableEntry.packed that each Filter requires.
+// filterFlags has the bits of TableEntry.Packed that each Filter requires.
 var filterFlags = [FilterCount]uint64{FilterNeedsRepair: NeedsRepairFlag, FilterReclaimable: reclaimableFlag, FilterConsensus: ConsensusFlag}
