@@ -64,13 +64,13 @@ func (s *operatorSession) useRemainingServers(ctx context.Context, silent []prot
 	return use(verifyingStore{operatorStore{store, mapCache}, cluster})
 }
 
-// verifyingStore adds control.RefusalVerifier to an operatorStore of cluster.
+// verifyingStore adds operator.RefusalVerifier to an operatorStore of cluster.
 type verifyingStore struct {
 	operatorStore
 	cluster *coordinator.Cluster
 }
 
-// VerifyRefusal implements control.RefusalVerifier.
+// VerifyRefusal implements operator.RefusalVerifier.
 func (s verifyingStore) VerifyRefusal(key string) bool {
 	var run coordinator.Run
 	var operation verifyingRead
