@@ -96,7 +96,7 @@ func (r *Read) planSearchStep(targets []target, best *plan) requestBatch {
 	switch isAffordable := best.cost <= limit; {
 	case isAffordable && !r.isStalled(best):
 		batch.sources &= s.getIdle()
-		if s.timeoutCount > 1 && !mutation.IsDisabled("the second reply timeout asks all former holders") {
+		if r.mustAskAllFormerHolders() {
 			batch.sources |= r.limitSources(s.byState[sourceUnasked]&^batch.sources, limit-best.cost)
 		}
 		return batch
@@ -108,6 +108,17 @@ func (r *Read) planSearchStep(targets []target, best *plan) requestBatch {
 	batch = r.planFallback(targets, best)
 	batch.sources = r.limitSources(batch.sources&s.getIdle(), limit)
 	return batch
+}
+
+// mustAskAllFormerHolders reports whether the time until the deadline may be too short to ask one former holder per hedge.
+// After a pause of the coordinator, the first reply timeout can also be the last.
+func (r *Read) mustAskAllFormerHolders() bool {
+	s := &r.sources
+	if s.timeoutCount > 1 {
+		return !mutation.IsDisabled("the second reply timeout asks all former holders")
+	}
+	isFormerHolderLate := s.byState[sourceLate]&^protocol.AllSlots != 0
+	return s.timeoutCount == 1 && isFormerHolderLate && !mutation.IsDisabled("after a reply timeout a late former holder is replaced by all others")
 }
 
 // planFallback returns requests that can bring new evidence, when no plan is affordable.

@@ -432,6 +432,21 @@ func TestSilentFormerHoldersDoNotUseUpTheDeadline(t *testing.T) {
 	})
 }
 
+//mutation:requires after a reply timeout a late former holder is replaced by all others
+func TestSilentFormerHoldersDoNotUseUpTheTimeAfterAPause(t *testing.T) {
+	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+		// The state is that of the previous test. The pause leaves time for one reply timeout and one hedge.
+		s.put()
+		v2 := s.interrupt(requestPut, allSlots, span(1, 8))
+		s.wait(2 * time.Second)
+		s.moveLastSlots(7)
+		s.hold(s.via(1, repliesFrom(only(9)|span(14, 19))))
+		head := s.begin(1, requestHead)
+		s.proxies[1].pause(3600 * time.Millisecond)
+		s.requireState(head, v2, v2)
+	})
+}
+
 //mutation:requires slots that replied before the landing precede former holders
 func TestSlotsThatRepliedBeforeTheLandingAreAskedAgain(t *testing.T) {
 	runScript(t, func(s *script) {
