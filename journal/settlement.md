@@ -114,7 +114,7 @@ The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-
 ## Seeds
 
 Of 100,000 fresh seeds from 4300000000 on, two failed, both at cluster version 3. In 4300077228 the markers of an overwrite committed a fenced change, which is the limit of fences that version 4 removes. Seeded runs now count
-that case instead of failing, but only below a fence of version 3. In 4300074345 a conditional PUT with a condition on tags got an avoidable 503 beside the reservation of an old update.
+that case instead of failing, but only below a fence of version 3. Seed 4300074345 showed an [expiry that did not wait for a slow slot](bugs/expiry-skips-a-slow-promise.md).
 
 With that, the next 100,000 seeds, from 4400000000 on, passed. Only 127 conditional changes in them passed a settled version, so `TestRandomFailedChangesBesideConditionalOnes` matters more. It passed 12,000 schedules:
 a third at each version, and a third across the rise.

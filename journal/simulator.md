@@ -215,11 +215,7 @@ The likely cycle is that the markers prevent the cancellation, and each accept r
 ## A million seeds at 448a247
 
 Of a million fresh seeds at commit 448a247 (`ecstore simulate --first-seed 970000001 --seeds 1000000`), five failed. Seed 970346888 was a
-[fault of the simulator](bugs/simulator-overwrites-upload-record.md), and passes now. Three needed [fences](../docs/formats/fences.md), which version 4 does not create. At version 3 the checks permit those cases. The last is an expected failure in `seeds_test.go`:
-
-| Seed | Failure |
-|---|---|
-| 970999619 | A DELETE with a condition on tags answers 503. Beside the reservation of a failed update it needs 14 promises, but it waits for only 13 |
+[fault of the simulator](bugs/simulator-overwrites-upload-record.md), and passes now. Three needed [fences](../docs/formats/fences.md), which version 4 does not create. At version 3 the checks permit those cases. The last, 970999619, was an [expiry that did not wait for a slow slot](bugs/expiry-skips-a-slow-promise.md).
 
 The [searches](../docs/development/simulator.md#search-for-refusals) still find avoidable refusals:
 `SplittingFinds` about one in 5 core-hours, `PausesNear` 6 in 100,000 seeds, and `SearchFinds` 9 in 5,000.

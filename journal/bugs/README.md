@@ -17,6 +17,7 @@ Older files use [older terms](../README.md).
 - [A suspended read counted a marker that its server had lost](suspended-read-counts-a-lost-marker.md)
 - [Old disks brought back a deleted object](six-old-disks-undo-a-delete.md)
 - [Tag updates stopped the repair of an object and hid it from health](tag-updates-hide-incomplete-versions.md)
+- [A paused read asked its former holders one at a time](paused-read-asks-former-holders-in-turn.md)
 - [A third failed server refused a long PUT](third-failure-refuses-long-put.md)
 - [Three lost disks destroyed a write](three-lost-disks-destroy-a-write.md)
 - [Tombstones wait for all 14 servers](tombstones-wait-for-all-servers.md)
@@ -68,6 +69,7 @@ Older files use [older terms](../README.md).
 - [A step of the clocks exposed the tags of a failed update before an expiry](clock-step-exposes-tags.md)
 - [A conditional PUT was dated at an old failed PUT](conditional-put-dated-in-the-past.md)
 - [The date of a conditional PUT validated the upload that replaced it](conditional-put-validates-completed-upload.md)
+- [An expiry did not wait for a promise that it needed](expiry-skips-a-slow-promise.md)
 - [The tags of a failed update could be read just before an expiry](failed-tags-are-read-before-expiry.md)
 - [Five fast clocks postdated every later write of a partition](fast-clocks-raise-the-write-floor.md)
 - [Five wrong clocks dated the changes of expiry and repair](five-clocks-date-expiry-and-repair.md)

@@ -296,7 +296,7 @@ func (c *ConditionalChange) closeBallot() {
 func (c *ConditionalChange) runBallotRound(request *protocol.Consensus, required *protocol.StateID, next func(*ballotRound)) {
 	var round *ballotRound
 	c.startStep(func(route quorum.Route) quorum.Operation {
-		round = &ballotRound{consensus: request, required: required, landing: c.write.options.Version}
+		round = &ballotRound{consensus: request, required: required, wallNanos: c.wallNanos, landing: c.write.options.Version}
 		round.Route, round.Replaced, round.awaitsHealthySlots = route, c.write.Replaced, round.isPrepare() && c.followsFailedChanges()
 		if round.isPrepare() && c.needsSettlement() {
 			round.unsettledBase = new(c.base.ID.Version)

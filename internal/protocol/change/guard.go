@@ -59,16 +59,10 @@ func (*ReservedError) Unwrap() error { return protocol.ErrContended }
 // checkReservedUpdate returns ErrContended if the condition depends on metadata that an Update may be replacing, whose
 // reservation has preceded the guard. That holds until its writer has ended, and all slots lack its marker.
 func (c *ConditionalChange) checkReservedUpdate() error {
-	reserved := &c.promises.accepted.Reserved.Update
-	if !c.check.DependsOnMetadata || reserved.Version != c.base.ID.Version || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
+	if !c.check.DependsOnMetadata || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
 		return nil
 	}
-	var isUnchecked, isRecent bool
-	for register, timestamp := range reserved.Metadata {
-		if timestamp.Compare(c.base.ID.Metadata[register]) > 0 {
-			isUnchecked, isRecent = true, isRecent || time.Duration(c.wallNanos-timestamp.Nanos()).Abs() < reservedUpdateWindow
-		}
-	}
+	isUnchecked, isRecent := c.promises.classifyReservedUpdate(&c.base.ID, c.wallNanos)
 	switch ended, observed := c.check.EndedUpdates, c.promises.reservedUpdates; {
 	case !isUnchecked:
 		return nil
@@ -79,6 +73,30 @@ func (c *ConditionalChange) checkReservedUpdate() error {
 	default:
 		return &ReservedError{observed}
 	}
+}
+
+// classifyReservedUpdate reports whether the promises show the reservation of an update that base lacks, and whether
+// that is within reservedUpdateWindow of wallNanos.
+func (r *ballotRound) classifyReservedUpdate(base *protocol.StateID, wallNanos uint64) (isUnchecked, isRecent bool) {
+	reserved := &r.accepted.Reserved.Update
+	if reserved.Version != base.Version {
+		return false, false
+	}
+	for register, timestamp := range reserved.Metadata {
+		if timestamp.Compare(base.Metadata[register]) > 0 {
+			isUnchecked, isRecent = true, isRecent || time.Duration(wallNanos-timestamp.Nanos()).Abs() < reservedUpdateWindow
+		}
+	}
+	return isUnchecked, isRecent
+}
+
+// needsAllPromises reports whether r is a guarding prepare that shows a reserved update which only 14 promises can pass.
+func (r *ballotRound) needsAllPromises() bool {
+	if r.required == nil || mutation.IsDisabled("a prepare beside an old reserved update waits for slow slots") {
+		return false
+	}
+	isUnchecked, isRecent := r.classifyReservedUpdate(r.required, r.wallNanos)
+	return isUnchecked && !isRecent
 }
 
 // guardWait is the state of the resolution in ResolveGuard. version is zero in any other ConditionalChange.

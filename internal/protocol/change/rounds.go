@@ -82,6 +82,8 @@ type ballotRound struct {
 	consensus *protocol.Consensus
 	// required, if not nil, must cover the state of a server for its promise to count.
 	required *protocol.StateID
+	// wallNanos is the servers' time at the start of the round.
+	wallNanos uint64
 	// landing is the version whose fragments are the proposer's own.
 	landing protocol.VersionID
 	// awaitsHealthySlots delays the success until only slow slots owe a reply.
@@ -194,6 +196,8 @@ func (r *ballotRound) repeatDoubtfulGrants() {
 func (r *ballotRound) findAwaited() protocol.SlotSet {
 	switch {
 	case r.unsettledBase != nil && !r.isTimedOut && !r.isContended && !r.provesUnreserved(*r.unsettledBase) && !mutation.IsDisabled("a settlement waits for slow slots"):
+		return r.pending
+	case !r.isTimedOut && !r.isContended && r.needsAllPromises():
 		return r.pending
 	case r.awaitsHealthySlots && !mutation.IsDisabled("a prepare waits for all healthy slots"):
 		return r.pending &^ r.Slow

@@ -202,9 +202,12 @@ func (r *clientRequest) hasMetNewerMetadata() bool {
 	})
 }
 
-// hasMissedPromise reports whether the last accept of r was empty, and was sent before a slow, failed or joining slot had answered its prepare.
+// hasMissedPromise reports whether the last accept of r was empty, and its prepare ended before a slow, failed or joining slot had answered.
+// The prepare ends with the first request of the next step, which is the accept or another read of the base.
 func (r *clientRequest) hasMissedPromise() bool {
 	var accept *call
+	var prepareEnd time.Duration
+	var hasReachedPrepare bool
 	var answered protocol.SlotSet
 	unhealthy := r.driver.slow
 	for _, call := range slices.Backward(r.driver.calls) {
@@ -212,11 +215,16 @@ func (r *clientRequest) hasMissedPromise() bool {
 			unhealthy.Add(call.slot)
 		}
 		switch ballot := call.request.Consensus; {
+		case call.request.Kind == protocol.RequestRead && accept != nil && !hasReachedPrepare:
+			prepareEnd = call.sentAt
 		case call.request.Kind != protocol.RequestBallot, accept != nil && ballot.Promise != accept.request.Consensus.Promise:
 		case ballot.Accepted == ballot.Promise:
-			accept = call
-		case accept != nil && call.isResolved && call.status == protocol.StatusOK && call.resolvedAt <= accept.sentAt:
-			answered.Add(call.slot)
+			accept, prepareEnd = call, call.sentAt
+		case accept != nil:
+			hasReachedPrepare = true
+			if call.isResolved && call.status == protocol.StatusOK && call.resolvedAt <= prepareEnd {
+				answered.Add(call.slot)
+			}
 		}
 	}
 	return accept != nil && accept.request.Consensus.Proposal == nil && unhealthy&protocol.AllSlots&^answered|r.driver.joining != 0

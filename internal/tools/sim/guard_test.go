@@ -107,6 +107,41 @@ func TestExpiryYieldsToTheHiddenMarkersOfAnUpdate(t *testing.T) {
 	})
 }
 
+//mutation:requires a prepare beside an old reserved update waits for slow slots
+func TestExpiryWaitsForASlowSlotBesideAnOldReservedUpdate(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.interrupt(requestUpdateTags, allSlots, 0)
+		s.wait(time.Minute)
+		s.observeReservation(1)
+		s.setLag(only(13), 150*time.Millisecond)
+		s.requireOutcome(s.beginExpiry(1), outcomeSuccess)
+	})
+}
+
+// The prepare ends at the reply timeout without one slot, whose promise then arrives during the second read of the base.
+func TestExpiryYieldsToASlotThatPromisesAfterThePrepare(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.interrupt(requestUpdateTags, allSlots, 0)
+		s.wait(2 * time.Minute)
+		s.observeReservation(1)
+		// A promise of a server that is catching up requires the second read.
+		s.hold(func(m *message) bool { return m.scan != nil })
+		s.restart(only(0))
+		s.wait(time.Second)
+		promise := s.hold(s.via(1, func(m *message) bool {
+			return repliesFrom(only(13))(m) && m.call.request.Kind == protocol.RequestBallot
+		}))
+		reads := s.hold(s.via(1, func(m *message) bool { return requestsTo(protocol.RequestRead, allSlots)(m) && len(promise.held) > 0 }))
+		expiry := s.beginExpiry(1)
+		s.waitUntil("the second read begins", func() bool { return len(reads.held) > 0 })
+		promise.release()
+		reads.release()
+		s.requireFailure(expiry, protocol.ErrContended)
+		require.Equal(s.t, 2, s.counters[reasonGuardedMetadata])
+		s.requireOutcome(s.beginExpiry(1), outcomeSuccess)
+	})
+}
+
 //mutation:requires a condition on metadata waits out the deadline of a reserved update
 func TestClockStepExposesNoTagsBeforeAnExpiry(t *testing.T) {
 	for _, followsFailedUpdate := range []bool{false, true} {
