@@ -254,6 +254,7 @@ Older files use [older terms](../README.md).
 - [A sole control member that was killed in its first start never became ready](first-start-leaves-an-empty-wal.md)
 - [An isolated member delayed `node add`](isolated-member-delays-node-add.md)
 - [A member that had lost its last revision kept serving](member-loses-its-last-revision.md)
+- [A control member could panic while it stopped](member-panics-while-it-stops.md)
 - [Mistakes in the replacement of a control member were not refused](member-replacement-mistakes.md)
 - [Replacing all control members disconnected the running processes](replaced-members-disconnect-processes.md)
 - [A third member cannot complete a killed bootstrap](third-member-cannot-complete-a-bootstrap.md)

@@ -58,6 +58,7 @@ type Server struct {
 	etcd *embed.Etcd
 	// local is a client inside the process.
 	local                    control.Database
+	gate                     *requestGate
 	filter                   *clientFilter
 	verifier                 *databaseVerifier
 	etcdLogLevel             zap.AtomicLevel
@@ -94,10 +95,10 @@ func StartServer(ctx context.Context, options Options) (*Server, error) {
 	filter := &clientFilter{started: make(chan struct{}), fence: fence}
 	verifier := newDatabaseVerifier(config.Dir)
 	s := &Server{
-		filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory,
+		gate: newRequestGate(), filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory,
 		credentials: options.Credentials, openLog: options.OpenLog, skipsLogComparisons: options.skipsLogComparisons,
 	}
-	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.gate.admitRequest, filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
 	config.UserHandlers = map[string]http.Handler{operator.HealthPath: http.HandlerFunc(s.serveHealth)}
 	if err := verifier.loadChecksums(); err != nil {
 		return nil, err
@@ -219,6 +220,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) stop() {
 	// etcd logs the closing of its own listeners as errors.
 	s.etcdLogLevel.SetLevel(zap.PanicLevel)
+	s.gate.close()
 	// Close alone blocks while a member waits for its first quorum, or transfers the leadership to a
 	// member that is stopping too. An election costs a second, off the data path.
 	s.etcd.Server.HardStop()

@@ -1,0 +1,50 @@
+package member
+
+import (
+	"context"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+)
+
+// requestGate ends the requests of clients before etcd stops. EtcdServer.HardStop closes the database while the gRPC
+// server still runs, and a read that reaches the closed database panics.
+type requestGate struct {
+	// closed ends when close is called, which cancels the requests in progress.
+	closed     context.Context
+	markClosed context.CancelFunc
+	// mutex is held for reading by each request in progress.
+	mutex sync.RWMutex
+}
+
+func newRequestGate() *requestGate {
+	g := new(requestGate)
+	g.closed, g.markClosed = context.WithCancel(context.Background())
+	return g
+}
+
+// admitRequest is a grpc.UnaryServerInterceptor. A request that the gate ends gets the error of a stopped member, so
+// that its client tries another.
+func (g *requestGate) admitRequest(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if g.closed.Err() != nil {
+		return nil, rpctypes.ErrGRPCStopped
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.closed, cancel)()
+	response, err := handler(ctx, request)
+	if err != nil && g.closed.Err() != nil {
+		return nil, rpctypes.ErrGRPCStopped
+	}
+	return response, err
+}
+
+// close refuses further requests, and returns once none is in progress.
+func (g *requestGate) close() {
+	g.markClosed()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+}
