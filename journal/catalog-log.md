@@ -81,6 +81,7 @@ Three rules replaced the special cases. [The design page](../docs/design/catalog
   The command therefore holds the replay first. It does so with the key of the upload period, which the previous release honors too.
 - **The search of 64 numbers cannot cross a lost snapshot.** The command lists the log instead. On real processes that listing failed for good at an entry
   whose marker could not be committed, so an unresolved key counts as an entry.
+- **Holding the replay does not stop a proxy.** One with an old cache [took a lost snapshot for the end of the log](bugs/lost-snapshot-ends-the-log.md).
 - **A checkpoint drops the secrets of later keys.** A replay from the start lost them after a change of the cluster secret, so it takes them from the file at its end.
 - **A member's directory is an old copy too.** The upload of a map of version 4 over an older one starts a replay of the whole log.
 

@@ -156,6 +156,7 @@ Older files use [older terms](../README.md).
 - [A resumed index rebuild hid objects from repair](resumed-rebuild-repeats-sequences.md)
 - [A resumed index rebuild trusted any index, or deleted its only state log](resumed-rebuild-trusts-its-index.md)
 - [A slow download kept a whole dead segment on each server](slow-download-keeps-segment.md)
+- [An older copy of the index freed live segments below format 3](old-index-frees-segments.md)
 - [A truncated manifest freed live segments](truncated-manifest-frees-segments.md)
 - [A read error in an unlisted index table prevented every start](unreadable-unlisted-table-blocks-start.md)
 
@@ -218,6 +219,7 @@ Older files use [older terms](../README.md).
 - [The restore of a current backup revived an unlogged revocation](current-backup-revives-unlogged-revocation.md)
 - [A diverged map replaced the real one](diverged-map-replaces-the-real-one.md)
 - [A forced resume abandoned the changes that it could not read](forced-resume-abandons-changes.md)
+- [A lost snapshot made an old proxy accept a revoked key](lost-snapshot-ends-the-log.md)
 - [A lease from an outdated control plane kept a revoked key working](lease-outlasts-a-revocation.md)
 - [A restore lost node commands that had succeeded without the servers](node-commands-succeed-without-servers.md)
 - [An old or second control plane was trusted](outdated-control-plane-is-trusted.md)

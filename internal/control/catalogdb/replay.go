@@ -190,7 +190,7 @@ func applyWholeLog(log *mirror.Log, contents *catalog.Contents) error {
 		}
 		laterSequence = log.FindEntryAfterGap(contents.LogSequence + 1)
 		if laterSequence == 0 {
-			return nil
+			return log.CheckSnapshotLoss(contents.LogSequence)
 		}
 	}
 }

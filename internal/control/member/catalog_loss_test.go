@@ -240,6 +240,37 @@ func TestAcceptedLossOfTheSnapshotKeepsTheRetainedEntries(t *testing.T) {
 	}
 }
 
+// An interrupted `repair accept-loss` leaves the snapshot's partition with a quorum in which no server knows the snapshot.
+func TestMissingSnapshotDoesNotEndTheLogAtAnOldCopy(t *testing.T) {
+	const trimmedCount = 100
+	c, ctx := startLossTest(t), t.Context()
+	oldProxy := client.NewDisconnected(c.Log, c.readContents())
+	for index := range mirror.RetainedEntryCount + trimmedCount - 2 {
+		require.NoError(t, c.putInOutbox(catalog.Bucket{Name: fmt.Sprint("bucket-", index)}))
+	}
+	require.NoError(t, c.RevokeAccessKey(ctx, c.Log, c.accessKey.ID))
+	currentProxy := client.NewDisconnected(c.Log, c.readContents())
+	require.NoError(t, c.Store.Delete(object.LogSnapshotKey, nil))
+
+	require.ErrorIs(t, oldProxy.ProbeLog(), mirror.ErrLostSnapshot)
+	require.False(t, c.Log.EndsAtOrBefore(c.backupSequence+1))
+	require.NoError(t, currentProxy.ProbeLog())
+	c.restoreBackup(c.backup)
+	require.ErrorIs(t, c.ReplayCatalogLog(ctx, c.Log, true), mirror.ErrLostSnapshot)
+	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 1, Last: c.backupSequence + trimmedCount})
+	require.NoError(t, oldProxy.ProbeLog())
+	require.NotContains(t, oldProxy.State.Load().Catalog.AccessKeys, c.accessKey.ID)
+}
+
+func TestLossOfTheWholeLogCanBeAccepted(t *testing.T) {
+	c := startLossTest(t)
+	for sequence := range c.backupSequence {
+		require.NoError(t, c.Store.Delete(object.FormatLogKey(sequence+1), nil))
+	}
+	c.restoreBackup(c.backup)
+	c.requireSkippedEntries()
+}
+
 func TestSmallEntryOutlastsItsFragments(t *testing.T) {
 	c, ctx := startLossTest(t), t.Context()
 	require.NoError(t, c.RevokeAccessKey(ctx, c.Log, c.accessKey.ID))

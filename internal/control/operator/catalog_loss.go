@@ -82,7 +82,8 @@ func (o *Operator) skipLostEntries(ctx context.Context, store object.Store, log 
 		return fmt.Errorf("no entry of the catalog's log was skipped: %w", err)
 	}
 	lacksOldRecords := contents.LogSequence == 0 && catalogdb.ApplyVersion1Records(log, &contents) != nil
-	if isHeld || hasLostRecord || len(skipped) > 0 || lacksOldRecords {
+	lacksSnapshot := log.CheckSnapshotLoss(contents.LogSequence) != nil
+	if isHeld || hasLostRecord || lacksSnapshot || len(skipped) > 0 || lacksOldRecords {
 		removeLifecycles(contents)
 		if err := log.BeginNextTerm(contents, checkLoss); err != nil {
 			return err

@@ -207,16 +207,17 @@ func (l *Log) UpdateContentsUntil(contents *catalog.Contents, lastSequence int64
 
 // FindLaterSequence returns the number of a change after sequence that the log has, or 0 if it ends there.
 func (l *Log) FindLaterSequence(sequence int64) (int64, error) {
-	return l.findLaterSequence(sequence, &l.lastEnd)
+	return l.findLaterSequence(sequence, sequence, &l.lastEnd)
 }
 
 // EndsAtOrBefore reports whether the log is known to have no change after sequence. It does not read the entry with that number.
 func (l *Log) EndsAtOrBefore(sequence int64) bool {
-	laterSequence, err := l.findLaterSequence(sequence, &l.lastBound)
+	laterSequence, err := l.findLaterSequence(sequence, sequence-1, &l.lastBound)
 	return err == nil && laterSequence == 0
 }
 
-func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd]) (int64, error) {
+// findLaterSequence expects the log to have the change with knownSequence.
+func (l *Log) findLaterSequence(sequence, knownSequence int64, lastEnd *atomic.Pointer[logEnd]) (int64, error) {
 	// The candidates are the next entry, the start of the next log term, the snapshot, and an entry after a gap.
 	candidates := []int64{sequence + 1, 0, 0, 0}
 	if l.mayHaveUnlinkedTerm() {
@@ -240,6 +241,7 @@ func (l *Log) findLaterSequence(sequence int64, lastEnd *atomic.Pointer[logEnd])
 		return err
 	})
 	if !lastEnd.Load().excludesGapAfter(sequence) {
+		reads.Go(func() error { return l.CheckSnapshotLoss(knownSequence) })
 		candidates[3] = l.FindEntryAfterGap(sequence + 1)
 	}
 	err := reads.Wait()

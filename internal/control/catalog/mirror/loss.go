@@ -88,3 +88,26 @@ func (l *Log) FindEntryAfterGap(missingSequence int64) int64 {
 	}
 	return 0
 }
+
+// ErrLostSnapshot means that the log does not lead to a copy of the catalog, so the absence of the next entry proves nothing.
+var ErrLostSnapshot = errors.New("the catalog's log has lost the snapshot that replaces its old entries: run `ecstore repair accept-loss`")
+
+// CheckSnapshotLoss returns ErrLostSnapshot if the entry with sequence may have been trimmed for a snapshot that no server knows any more.
+// Trim deletes the oldest entries first, so the entry that follows the remaining snapshot is then missing too. As in FindEntryAfterGap,
+// an unreadable record is ignored.
+func (l *Log) CheckSnapshotLoss(sequence int64) error {
+	// A copy can have the first number before its entry is stored.
+	if sequence <= 1 || l.mayHaveUnlinkedTerm() || !l.isEntryMissing(sequence) {
+		return nil
+	}
+	snapshotSequence, err := l.readSnapshotSequence()
+	if err != nil || snapshotSequence >= sequence || !l.isEntryMissing(snapshotSequence+1) {
+		return nil
+	}
+	return ErrLostSnapshot
+}
+
+func (l *Log) isEntryMissing(sequence int64) bool {
+	exists, err := l.hasEntry(sequence)
+	return err == nil && !exists
+}
