@@ -59,7 +59,7 @@ func restoreCluster(ctx context.Context, s *operatorSession, path, nodesFile str
 	}
 	s.recordAction(ctx)
 	if err := replayCatalogLog(ctx, s, false); err != nil {
-		fmt.Fprintln(s.errorOutput, "The buckets and keys will be brought up to date once the storage servers answer:", err)
+		fmt.Fprintln(s.errorOutput, "The buckets and keys are not up to date yet:", err)
 	}
 	return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
 }
