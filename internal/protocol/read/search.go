@@ -114,11 +114,9 @@ func (r *Read) planSearchStep(targets []target, best *plan) requestBatch {
 // After a pause of the coordinator, the first reply timeout can also be the last.
 func (r *Read) mustAskAllFormerHolders() bool {
 	s := &r.sources
-	if s.timeoutCount > 1 {
-		return !mutation.IsDisabled("the second reply timeout asks all former holders")
-	}
 	isFormerHolderLate := s.byState[sourceLate]&^protocol.AllSlots != 0
-	return s.timeoutCount == 1 && isFormerHolderLate && !mutation.IsDisabled("after a reply timeout a late former holder is replaced by all others")
+	isTimeShort := s.timeoutCount > 1 || s.timeoutCount == 1 && isFormerHolderLate
+	return isTimeShort && !mutation.IsDisabled("a search near the deadline asks all former holders")
 }
 
 // planFallback returns requests that can bring new evidence, when no plan is affordable.

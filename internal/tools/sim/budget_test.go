@@ -419,7 +419,7 @@ func (s *script) moveLastSlots(moveCount protocol.Slot) {
 	}
 }
 
-//mutation:requires the second reply timeout asks all former holders
+//mutation:requires a search near the deadline asks all former holders
 func TestSilentFormerHoldersDoNotUseUpTheDeadline(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
 		// Only V2 is current. Its tenth fragment is on the last former holder, and the other six are silent.
@@ -432,7 +432,7 @@ func TestSilentFormerHoldersDoNotUseUpTheDeadline(t *testing.T) {
 	})
 }
 
-//mutation:requires after a reply timeout a late former holder is replaced by all others
+//mutation:requires a search near the deadline asks all former holders
 func TestSilentFormerHoldersDoNotUseUpTheTimeAfterAPause(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
 		// The state is that of the previous test. The pause leaves time for one reply timeout and one hedge.
