@@ -18,7 +18,7 @@ const (
 	// pressuredHedgeTokens of the budget stay used while disks are under pressure, since the whole reserve would fill their queues.
 	pressuredHedgeTokens = maxHedgeTokens * 3 / 4
 	// A reply refills its cost divided by one of these.
-	repaymentDivisor, congestedRepaymentDivisor = 10, 50
+	refillDivisor, congestedRepaymentDivisor = 10, 50
 	// shedBackoff is shorter than the queue of a server that sheds.
 	shedBackoff = 20 * time.Millisecond
 )

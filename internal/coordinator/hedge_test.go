@@ -162,7 +162,7 @@ func TestNewMarkAvoidsAWholeCopyUnlessDisksAreUnderPressure(t *testing.T) {
 		}
 		f.setLoad(true, false)
 		require.True(t, isAvoidedAtAge(-time.Hour))
-		f.cluster.latencies[classFetch].scarcityEnd.Store(int64(now + time.Hour))
+		f.cluster.latencies[classFetch].pressureEnd.Store(int64(now + time.Hour))
 		for age, isLasting := range map[time.Duration]bool{-time.Hour: false, time.Second: true} {
 			require.Equal(t, isLasting, isAvoidedAtAge(age), "mark=%d", mark)
 			isAllowed, _ := f.cluster.decideHedge(&f.run.Nodes, 1<<copySlot, false, now)

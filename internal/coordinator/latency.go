@@ -87,8 +87,8 @@ type latencyEstimate struct {
 	congestionEnd atomic.Int64
 	// spreadScore counts the late reads of disks that are not marked as slow.
 	spreadScore atomic.Int64
-	// scarcityEnd is pressureDuration after the median was last far above base.
-	scarcityEnd atomic.Int64
+	// pressureEnd is pressureDuration after the median was last far above base.
+	pressureEnd atomic.Int64
 	_           [16]byte // Keeps the estimates on separate cache lines.
 }
 
@@ -107,7 +107,7 @@ func (e *latencyEstimate) moveMedian(latency time.Duration) {
 func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
 	median, base := e.getMedian(), time.Duration(e.base.Load())
 	if median > 2*base+margin {
-		e.scarcityEnd.Store(int64(now + pressureDuration))
+		e.pressureEnd.Store(int64(now + pressureDuration))
 		e.congestionEnd.Store(int64(now + congestionDuration))
 	}
 	if elapsed := now - time.Duration(e.baseTime.Load()); elapsed > baseInterval {
@@ -151,7 +151,7 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 		// A delay that votes have too is not that of a disk.
 		c.latencies[class].detectCongestion(hedgeMargins[class]+min(2*c.latencies[classRead].getMedian(), maxHealthyDiskLatency), now)
 	}
-	divisor := int64(repaymentDivisor)
+	divisor := int64(refillDivisor)
 	if c.isCongested(now) {
 		divisor = congestedRepaymentDivisor
 	}
@@ -197,7 +197,7 @@ func (c *Cluster) isCongested(now time.Duration) bool {
 }
 
 func (c *Cluster) areDisksUnderPressure(now time.Duration) bool {
-	return int64(now) < c.latencies[classFetch].scarcityEnd.Load()
+	return int64(now) < c.latencies[classFetch].pressureEnd.Load()
 }
 
 // GetWindowHedgeDelay returns how long a healthy server may take for a window.

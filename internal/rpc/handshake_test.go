@@ -130,7 +130,7 @@ func TestFramesWithoutHandshakeAreRefused(t *testing.T) {
 	})
 }
 
-func TestSilentClientIsCanceled(t *testing.T) {
+func TestSilentClientIsDisconnected(t *testing.T) {
 	address := startServer(t, ServerConfig{StallTimeout: 50 * time.Millisecond}, newForbiddenHandler(t))
 	requireClosed(t, dialTestServer(t, address))
 }

@@ -160,7 +160,7 @@ func (e *Evidence) HasUnprovenQuorum() bool {
 }
 
 // MustNotSpread reports whether the votes prove that version is not committed, and a conditional change has passed it. Its marker
-// is then from a disk that was absent during the settlement. watermark is a result of findWatermark.
+// is then from a disk that was absent during the settlement. watermark is a result of findOldestCurrent.
 func (e *Evidence) MustNotSpread(version protocol.Version, watermark *protocol.State) bool {
 	if watermark == nil || version.Compare(watermark.ID.Version) <= 0 {
 		return false

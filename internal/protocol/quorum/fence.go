@@ -33,7 +33,7 @@ func (e *Evidence) IsFenced(state *protocol.State) bool {
 }
 
 // isUndecidable reports whether the version of state has CommitQuorum holders only together with newer markers, which may have
-// replaced either its markers or fences against it. watermark is a result of findWatermark. If that is nil or newer, the replies can omit every fence.
+// replaced either its markers or fences against it. watermark is a result of findOldestCurrent. If that is nil or newer, the replies can omit every fence.
 func (e *Evidence) isUndecidable(state, watermark *protocol.State) bool {
 	id := protocol.StateID{Version: state.ID.Version}
 	if e.Confirmed.Covers(&id) || !e.MayBeFenced(id.Version) || !e.IsCommitted(&id) {
@@ -70,7 +70,7 @@ func (e *Evidence) FindFencing(state *protocol.State) (slots protocol.SlotSet) {
 }
 
 // isInvalidated reports whether the votes show a possibly committed state that invalidates version. watermark is a result of
-// findWatermark, and older than version. If watermark is fenced, only a newer version can take its place.
+// findOldestCurrent, and older than version. If watermark is fenced, only a newer version can take its place.
 func (e *Evidence) isInvalidated(version protocol.Version, watermark *protocol.State) bool {
 	if e.IsFenced(watermark) && !mutation.IsDisabled("an invalidated version is preferred to a fenced one") {
 		return false

@@ -70,7 +70,7 @@ func (f *KeyInventory) SelectTarget(rejected []protocol.VersionID) {
 	if !f.HasQuorum(false) && f.HasQuorum(true) && !mutation.IsDisabled("non-empty replicas propose a target if there are too few voters") {
 		proposers = f.NonEmptyReplicas
 	}
-	watermark := f.findWatermark(protocol.RegisterHeaders, true)
+	watermark := f.findOldestCurrent(protocol.RegisterHeaders, true)
 	var undecidable protocol.StateID
 	for slot := range proposers.All() {
 		state := &f.entries[slot].State

@@ -49,7 +49,7 @@ var voteGenerator = rapid.Custom(func(t *rapid.T) protocol.State {
 	return state
 })
 
-func TestWatermarkIsOldestStateWithVotes(t *testing.T) {
+func TestOldestCurrentStateHasVotes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var v Votes
 		states := rapid.SliceOfN(voteGenerator, protocol.SlotCount-5, protocol.SlotCount).Draw(t, "states")
@@ -59,7 +59,7 @@ func TestWatermarkIsOldestStateWithVotes(t *testing.T) {
 			v.RecordVote(protocol.Slot(slot), replicaStates[slot], &protocol.Reply{State: state})
 		}
 		exhausted := rapid.Bool().Draw(t, "exhausted")
-		watermark := v.findWatermark(protocol.RegisterTags, exhausted)
+		watermark := v.findOldestCurrent(protocol.RegisterTags, exhausted)
 		for _, candidate := range states {
 			voterCount, diskCount := 0, 0
 			for slot, state := range states {

@@ -81,9 +81,9 @@ func (v *Votes) HasQuorum(exhausted bool) bool {
 	return HasCurrentQuorum(v.Voters, v.NonEmptyReplicas, exhausted)
 }
 
-// findWatermark returns the reply with the oldest current value of register, or nil without a quorum.
-// Every state at or above it is current too. The result belongs to one read, and is unrelated to the stored watermarks.
-func (v *Votes) findWatermark(register protocol.Register, exhausted bool) *protocol.State {
+// findOldestCurrent returns the reply with the oldest current value of register, or nil without a quorum.
+// Every state at or above it is current too.
+func (v *Votes) findOldestCurrent(register protocol.Register, exhausted bool) *protocol.State {
 	watermark := v.selectOldest(v.Voters, getVoteQuorum(), register)
 	if !exhausted {
 		return watermark
@@ -95,13 +95,13 @@ func (v *Votes) findWatermark(register protocol.Register, exhausted bool) *proto
 	return watermark
 }
 
-// FindWatermarks returns findWatermark of each register.
-func (v *Votes) FindWatermarks(exhausted bool) [protocol.TimestampCount]*protocol.State {
-	watermarks := [protocol.TimestampCount]*protocol.State{protocol.RegisterHeaders: v.findWatermark(protocol.RegisterHeaders, exhausted)}
+// FindOldestCurrentStates returns findOldestCurrent of each register.
+func (v *Votes) FindOldestCurrentStates(exhausted bool) [protocol.TimestampCount]*protocol.State {
+	watermarks := [protocol.TimestampCount]*protocol.State{protocol.RegisterHeaders: v.findOldestCurrent(protocol.RegisterHeaders, exhausted)}
 	for register := protocol.RegisterHeaders + 1; register < protocol.TimestampCount; register++ {
 		watermarks[register] = watermarks[protocol.RegisterHeaders]
 		if v.HasDisagreed {
-			watermarks[register] = v.findWatermark(register, exhausted)
+			watermarks[register] = v.findOldestCurrent(register, exhausted)
 		}
 	}
 	return watermarks
@@ -197,7 +197,7 @@ func (v *Votes) ProvesAbsence(version protocol.Version) bool {
 	return v.Replied == protocol.AllSlots && reporters != 0 && !v.First[reporters.GetLowest()].IsLive()
 }
 
-// AssembleState returns the oldest current state of version, which must be at or above watermarks, the result of FindWatermarks.
+// AssembleState returns the oldest current state of version, which must be at or above watermarks, the result of FindOldestCurrentStates.
 // The oldest is the one most likely to be committed. If no first reply has version, the result is probed.
 func (v *Votes) AssembleState(version protocol.Version, watermarks *[protocol.TimestampCount]*protocol.State, probed *protocol.State) protocol.State {
 	if !v.HasDisagreed && watermarks[0].ID.Version == version {

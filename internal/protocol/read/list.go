@@ -214,7 +214,7 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *protocol.ListEntry
 			known.RecordReply(slot, max(replicaState, entry.Abstention), &protocol.Reply{State: protocol.State{ID: entry.ID}, Confirmed: entry.Confirmed})
 		}
 	})
-	watermarks := known.FindWatermarks(exhausted)
+	watermarks := known.FindOldestCurrentStates(exhausted)
 	for _, entry := range entries {
 		isAboveEntry := func(watermark *protocol.State) bool { return watermark == nil || !entry.ID.Covers(&watermark.ID) }
 		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.Confirmed.Covers(&entry.ID) || known.MayBeFenced(entry.ID.Version) {

@@ -22,7 +22,7 @@ func (r *Read) decideResult(targets []target, result *protocol.State) (_ []targe
 	if !r.HasQuorum(isExhausted) {
 		return targets, false
 	}
-	watermarks := r.FindWatermarks(isExhausted)
+	watermarks := r.FindOldestCurrentStates(isExhausted)
 	for i := range r.candidates {
 		c := &r.candidates[i]
 		version := c.described.ID.Version

@@ -87,7 +87,7 @@ func TestLifecycleRulesReplaceTheDefaultUploadExpiry(t *testing.T) {
 		expectedKeys string
 	}{{1, false, "default long short"}, {4, true, "default long short"}, {4, false, "default long"}, {29, false, "long"}, {32, false, ""}} {
 		cluster.WallClock.Store(new(func() time.Time { return time.Now().UTC().AddDate(0, 0, step.dayCount) }))
-		f.catalog.IsCanceled.Store(step.isCanceled)
+		f.catalog.IsDisconnected.Store(step.isCanceled)
 		_, err := multipart.CollectUploads(t.Context(), store, &multipart.Expiry{Catalog: f.catalog, Default: multipart.DefaultExpiry})
 		require.Equal(t, step.isCanceled, err != nil, "error=%v", err)
 		output, err := f.client.ListMultipartUploads(t.Context(), &awss3.ListMultipartUploadsInput{Bucket: bucket})

@@ -74,7 +74,7 @@ func (f *fixture) newDisconnectedFixture() *fixture {
 	current, err := f.catalog.GetBucket(f.Context(), *bucket)
 	require.NoError(f, err)
 	require.NoError(f, disconnected.catalog.UpdateBucket(f.Context(), &catalog.Bucket{Name: *bucket}, func(bucket *catalog.Bucket) { *bucket = *current }))
-	disconnected.catalog.IsCanceled.Store(true)
+	disconnected.catalog.IsDisconnected.Store(true)
 	return disconnected
 }
 

@@ -30,8 +30,8 @@ type call struct {
 	// or StatusFailed.
 	isResolved bool
 	status     protocol.Status
-	// isCanceled says that the Operation got an error instead of a reply, and isCorrupt that the reply showed a fragment to be corrupt.
-	isCanceled, isCorrupt bool
+	// isDisconnected says that the Operation got an error instead of a reply, and isCorrupt that the reply showed a fragment to be corrupt.
+	isDisconnected, isCorrupt bool
 	// hasFailedProbe says that the server found a fragment of the probed version corrupt.
 	hasFailedProbe bool
 }
@@ -263,7 +263,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 	}
 	call.isResolved, call.resolvedAt, call.status = true, c.now, protocol.StatusFailed
 	owner.slow.put(&call.server.process, reply == nil || c.now-call.sentAt > c.config.hedgeDelay)
-	call.isCanceled = reply == nil
+	call.isDisconnected = reply == nil
 	if reply != nil {
 		call.status = reply.Status
 		if reply.Status == protocol.StatusOK {

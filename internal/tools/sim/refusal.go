@@ -87,7 +87,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 		if call.isResolved {
 			latency = call.resolvedAt - call.sentAt
 		}
-		if call.isCanceled && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
+		if call.isDisconnected && latency <= maxPromptLatency && !disconnected.Contains(call.slot) {
 			// One lost connection does not make a server unreachable, but it does cost a request.
 			disconnected.Add(call.slot)
 			hasFailedMidway = true
@@ -124,7 +124,7 @@ func (c *cluster) findReachable(r *clientRequest) (reachable protocol.SlotSet, h
 }
 
 func (call *call) isRefusedCommit() bool {
-	return call.request.Kind == protocol.RequestCommit && call.status == protocol.StatusFailed && !call.isCanceled && !call.isUnsent && !call.isRerouted
+	return call.request.Kind == protocol.RequestCommit && call.status == protocol.StatusFailed && !call.isDisconnected && !call.isUnsent && !call.isRerouted
 }
 
 func (r *clientRequest) findRefusedWriteBacks() (slots protocol.SlotSet) {

@@ -14,8 +14,8 @@ import (
 
 // Catalog is an in-memory catalog.Catalog.
 type Catalog struct {
-	// IsCanceled makes HasLease false.
-	IsCanceled atomic.Bool
+	// IsDisconnected makes HasLease false.
+	IsDisconnected atomic.Bool
 
 	accessKeys sync.Map // ID to *catalog.AccessKey
 	buckets    sync.Map // name to *catalog.Bucket
@@ -126,7 +126,7 @@ func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
 func (c *Catalog) WaitForAllProxies(context.Context) error { return nil }
 
 // HasLease implements catalog.Catalog.
-func (c *Catalog) HasLease() bool { return !c.IsCanceled.Load() }
+func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }
 
 // GetClusterVersion implements catalog.Catalog.
 func (c *Catalog) GetClusterVersion() format.Version { return format.Latest }
