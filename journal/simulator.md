@@ -201,6 +201,9 @@ Ordinary seeds have an estimated 600 such pauses per million, which makes that a
 Two more changes of the check came with these. An update is no longer excused by its number of requests, since it may send 84. And a former holder that had got a slot back counted as reachable even
 when that slot was silent, because the read rightly never asks its second source. That was three of the failures of the searches.
 
+A read's pings are none of its calls, so the check did not see a lost one. That failed 2 of 8,000 seeds with aimed pauses (6619 and 7205), in which a ping was lost about 420 ms before the deadline.
+The check now treats it as a fault late in the read, but only if the read ends at its deadline, and the ping left after the first 2 s and had no outcome for 400 ms.
+
 ## Two failures with proposals
 
 These are the first diagnoses. `open-ballots.md` has the fixes, neither of which is the one suggested here.

@@ -54,6 +54,7 @@ type driver struct {
 	replyTimeout, deadline time.Duration
 	started                time.Duration
 	calls                  []*call
+	pings                  []*ping
 
 	// opensStreams says that the Operation reads for a client, so config.streamsFragments applies.
 	opensStreams bool

@@ -277,3 +277,22 @@ func TestNewProxyCountsTenHoldersWithoutAWriteBack(t *testing.T) {
 		}
 	})
 }
+
+// A read needs all ten holders, and its pings are lost. It replaces them with write-backs, unless a pause has left no time.
+func TestLostPingsRefuseOnlyAReadNearItsDeadline(t *testing.T) {
+	for pause, expected := range map[time.Duration]outcome{0: outcomeNotFound, 4500 * time.Millisecond: outcomeRefused} {
+		runScript(t, func(s *script) {
+			s.hold(confirmsTo(allSlots))
+			s.interrupt(requestDelete, allSlots, span(0, 9))
+			s.stop(span(10, 13))
+			s.hold(func(m *message) bool { return m.call == nil && m.from == &s.proxies[1].process })
+			replies := s.hold(s.via(1, repliesFrom(span(5, 9))))
+			head := s.begin(1, requestHead)
+			s.proxies[1].pause(pause)
+			s.wait(pause + 10*time.Millisecond)
+			replies.release()
+			s.requireOutcome(head, expected)
+			require.Equal(s.t, expected == outcomeRefused, head.driver.hasLostLatePing())
+		})
+	}
+}
