@@ -204,6 +204,9 @@ when that slot was silent, because the read rightly never asks its second source
 A read's pings are none of its calls, so the check did not see a lost one. That failed 2 of 8,000 seeds with aimed pauses (6619 and 7205), in which a ping was lost about 420 ms before the deadline.
 The check now treats it as a fault late in the read, but only if the read ends at its deadline, and the ping left after the first 2 s and had no outcome for 400 ms.
 
+Seed 6000238766 failed `convergence` at cluster version 3. A move ended 10 s after the last fault, and took the fifth vote against a fenced version. That is a [limit of fences](../docs/formats/fences.md#limits),
+for which the end of a run overwrites the key. The simulator had looked for that state only once, before the move, and now looks again after its wait for convergence.
+
 ## Two failures with proposals
 
 These are the first diagnoses. `open-ballots.md` has the fixes, neither of which is the one suggested here.

@@ -30,7 +30,13 @@ func (c *cluster) checkFinalState() {
 		c.runUntil(4*timing.Deadline, nil)
 	} else {
 		c.overwriteUnreadableKeys()
-		c.checkConvergence()
+		isIdle := c.runUntilIdle()
+		// A move that was planned before the healing can still remove the fifth vote against a fenced version.
+		if slices.ContainsFunc(c.keys, c.hasUndecidableFence) {
+			c.overwriteUnreadableKeys()
+			isIdle = c.runUntilIdle()
+		}
+		c.checkConvergence(isIdle)
 	}
 	// A paused server without work has no event, so the cluster can be idle before its pause ends.
 	for _, s := range c.servers {
@@ -101,8 +107,8 @@ func (c *cluster) hasDeletedMarker(k *key) bool {
 	})
 }
 
-func (c *cluster) checkConvergence() {
-	isIdle := false
+// runUntilIdle reports whether all processes run out of work within convergenceTimeout.
+func (c *cluster) runUntilIdle() (isIdle bool) {
 	for end := c.now + convergenceTimeout; !isIdle && c.now < end && c.violation == nil; {
 		isIdle = c.runUntil(min(collectorInterval, end-c.now), func() bool { return len(c.queue.heap) == 0 })
 		if c.upload != nil && !c.upload.isHiddenFromWatermarks && c.upload.limitsWatermarks() {
@@ -113,6 +119,11 @@ func (c *cluster) checkConvergence() {
 			isIdle = false
 		}
 	}
+	return isIdle
+}
+
+// checkConvergence takes the result of runUntilIdle.
+func (c *cluster) checkConvergence(isIdle bool) {
 	if difference := c.findDifference(); difference != "" {
 		c.fail(CheckConvergence, "%s", difference)
 	} else if !isIdle {

@@ -460,3 +460,17 @@ func TestChangeThatFailsAfterItsRenewalIsFenced(t *testing.T) {
 		s.requireData(second)
 	})
 }
+
+// A move takes the vote of one of the five fences after the last fault, so the end of the run must overwrite the key.
+func TestMoveAfterTheLastFaultLeavesAFencedVersionUndecidable(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		s.swapWithFiveFences(kind)
+		require.False(s.t, s.hasUndecidableFence(s.key))
+		s.schedule(time.Second, func() {
+			require.True(s.t, s.tryChangeHolder(9, s.servers[14]))
+			s.enableRepair()
+		})
+		s.checkFinalState()
+		require.Equal(s.t, 1, s.counters["end: overwrote a key with a fenced version that restarts left undecidable"])
+	})
+}

@@ -386,6 +386,6 @@ func (s *script) requireConvergence() {
 	if s.upload != nil {
 		s.upload.isHiddenFromWatermarks = true // Scripts repeat a completion after the tombstones above its claim are reclaimed.
 	}
-	s.checkConvergence()
+	s.checkConvergence(s.runUntilIdle())
 	s.requireNoViolation()
 }
