@@ -33,6 +33,8 @@ The first version read the revision, the index and the leases one after the othe
 
 **Cost.** A start reads the WAL since the last raft snapshot and copies the live keys once. The replay depends on internal packages of etcd, so an upgrade of etcd must pass its tests.
 
-**Limit.** The replay is skipped if a snapshot from the leader, a compaction up to the current revision or a space alarm falls into the 0.1 s before the crash. Only the comparison then detects damage to those writes, and it needs three members.
+The replay was at first skipped after a space alarm or a compaction, which left a sole member without any check. The file now lists the alarms, the replay refuses what etcd has refused during one, and a member compacts only up to its file's revision.
 
-**Tests.** `TestMemberWithADamagedDatabaseDoesNotStart`, `TestRunningMemberWithholdsADamagedKeyAndStops`, `TestDamageToTheLastWriteBeforeACrashIsDetected`, `TestReplayRepeatsLeasesConditionsAndSnapshots` and `TestMemberThatTwoOthersContradictStopsAndDoesNotStart`.
+**Limit.** The replay is skipped if a snapshot from the leader or another member's compaction falls into the 0.1 s before the crash. The comparison then detects damage to those writes. A member that cannot write its file still compacts, since that frees space, and its later writes are then unverified.
+
+**Tests.** `TestMemberWithADamagedDatabaseDoesNotStart`, `TestRunningMemberWithholdsADamagedKeyAndStops`, `TestDamageToTheLastWriteBeforeACrashIsDetected`, `TestReplayRepeatsLeasesConditionsAndSnapshots`, `TestDamageBesideASpaceAlarmIsDetected`, `TestDamageBesideACompactionIsDetected` and `TestMemberThatTwoOthersContradictStopsAndDoesNotStart`.

@@ -55,6 +55,8 @@ type revisionChecksums struct {
 	ConsistentIndex uint64 `json:"consistent_index,omitempty"`
 	// Leases has the IDs of the leases at ConsistentIndex. It is nil below version 4, and the later changes are then not verified.
 	Leases []int64 `json:"leases,omitzero"`
+	// SpaceAlarms has the IDs of the members whose space alarm is active at ConsistentIndex. It is nil below version 4.
+	SpaceAlarms []uint64 `json:"space_alarms,omitempty"`
 }
 
 func computeEntryChecksum(entry *mvccpb.KeyValue) uint32 {
@@ -114,6 +116,8 @@ type databaseVerifier struct {
 	latest    atomic.Pointer[revisionChecksums]
 	// storedRevision is that of the file.
 	storedRevision int64
+	// replayRevision is storedRevision, or a later one whose file could not be written. It is 0 if there is neither.
+	replayRevision atomic.Int64
 	// failures receives the error with which the member must stop, from runVerifications and from recordVerdict.
 	failures   chan error
 	logLimiter rate.Sometimes
@@ -157,6 +161,7 @@ func (v *databaseVerifier) loadChecksums() error {
 		return nil
 	}
 	v.storedRevision = stored.Revision
+	v.replayRevision.Store(stored.Revision)
 	v.latest.Store(stored)
 	return nil
 }
@@ -236,13 +241,15 @@ func requiresVersion(keys *mvcc.RangeResult, version format.Version) bool {
 func (v *databaseVerifier) recordChecksums(position databasePosition, current *mvcc.RangeResult) {
 	next := &revisionChecksums{Revision: position.revision, ConsistentIndex: position.consistentIndex}
 	if requiresVersion(current, format.Version4) {
-		next.Leases = position.leases
+		next.Leases, next.SpaceAlarms = position.leases, position.spaceAlarms
 	}
 	for index := range current.KVs {
 		next.Checksums = append(next.Checksums, computeEntryChecksum(&current.KVs[index]))
 	}
 	slices.Sort(next.Checksums)
 	v.latest.Store(next)
+	// A full disk must not prevent the compaction that frees space.
+	defer v.replayRevision.Store(next.Revision)
 	if err := fsutil.WriteFile(v.getChecksumsPath(), []byte(control.EncodeWithChecksum(checksumsFileName, next, format.Version3)), 0o600); err != nil {
 		v.logLimiter.Do(func() { slog.Warn("cannot write the checksums of the control database", "error", err) })
 		return

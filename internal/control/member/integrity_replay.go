@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -51,6 +52,8 @@ type databasePosition struct {
 	consistentIndex   uint64
 	// leases is never nil.
 	leases []int64
+	// spaceAlarms has the IDs of the members that have raised the space alarm.
+	spaceAlarms []uint64
 }
 
 // databaseRecord is one change of one key. Its revisionKey orders the changes.
@@ -92,6 +95,12 @@ func readPosition(view databaseView) databasePosition {
 	}
 	for _, record := range listRecords(view, schema.Lease) {
 		position.leases = append(position.leases, decodeNumber(record.revisionKey))
+	}
+	for _, record := range listRecords(view, schema.Alarm) {
+		var alarm etcdserverpb.AlarmMember
+		if alarm.Unmarshal(record.revisionKey) == nil && alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
+			position.spaceAlarms = append(position.spaceAlarms, alarm.MemberID)
+		}
 	}
 	return position
 }
@@ -136,8 +145,8 @@ func splitRecords(view databaseView, revision int64) (earlier, later []databaseR
 // verifyLaterChanges requires that the stopped database in view is the result of the requests that follow recorded in its WAL.
 func verifyLaterChanges(etcdDirectory string, view databaseView, recorded *revisionChecksums) error {
 	position := readPosition(view)
-	if position.compactedRevision > recorded.Revision || len(listRecords(view, schema.Alarm)) > 0 {
-		return fmt.Errorf("%w: the database is compacted beyond revision=%d, or has an alarm", errReplayImpossible, recorded.Revision)
+	if position.compactedRevision > recorded.Revision {
+		return fmt.Errorf("%w: the database is compacted beyond revision=%d", errReplayImpossible, recorded.Revision)
 	}
 	entries, err := readWALEntries(etcdDirectory, recorded.ConsistentIndex, position.consistentIndex)
 	if err != nil {
@@ -150,9 +159,7 @@ func verifyLaterChanges(etcdDirectory string, view databaseView, recorded *revis
 	}
 	defer replica.close()
 	for _, entry := range entries {
-		if err := replica.applyEntry(entry); err != nil {
-			return err
-		}
+		replica.applyEntry(entry)
 	}
 	var isEqual bool
 	viewCommit(replica.backend, func(replayed databaseView) {
@@ -218,6 +225,8 @@ type databaseReplica struct {
 	backend backend.Backend
 	lessor  lease.Lessor
 	store   mvcc.KV
+	// spaceAlarms is as in databasePosition. While it is not empty, etcd refuses every request that could need space.
+	spaceAlarms []uint64
 }
 
 // newDatabaseReplica returns a replica at the revision of recorded. records holds the changes up to that revision.
@@ -236,7 +245,7 @@ func newDatabaseReplica(path string, records []databaseRecord, recorded *revisio
 	logger := zap.NewNop()
 	config := backend.DefaultBackendConfig(logger)
 	config.Path, config.UnsafeNoFsync = path, true
-	r := &databaseReplica{path: path, backend: backend.New(config)}
+	r := &databaseReplica{path: path, backend: backend.New(config), spaceAlarms: slices.Clone(recorded.SpaceAlarms)}
 	transaction := r.backend.BatchTx()
 	transaction.LockOutsideApply()
 	transaction.UnsafeCreateBucket(schema.Key)
@@ -259,13 +268,14 @@ func newDatabaseReplica(path string, records []databaseRecord, recorded *revisio
 }
 
 // applyEntry ignores the error of a request, because the member has refused that request in the same way.
-func (r *databaseReplica) applyEntry(entry raftpb.Entry) error {
+func (r *databaseReplica) applyEntry(entry raftpb.Entry) {
 	var request etcdserverpb.InternalRaftRequest
 	if entry.Type != raftpb.EntryNormal || request.Unmarshal(entry.Data) != nil {
-		return nil // The entry concerns the members, not the keys.
+		return // The entry concerns the members, not the keys.
 	}
 	ctx, logger := context.Background(), zap.NewNop()
 	switch {
+	case len(r.spaceAlarms) > 0 && needsSpace(&request):
 	case request.Txn != nil:
 		_, _, _ = txn.Txn(ctx, logger, request.Txn, false, r.store, r.lessor)
 	case request.Put != nil:
@@ -276,10 +286,17 @@ func (r *databaseReplica) applyEntry(entry raftpb.Entry) error {
 		_, _ = r.lessor.Grant(lease.LeaseID(request.LeaseGrant.ID), request.LeaseGrant.TTL)
 	case request.LeaseRevoke != nil:
 		_ = r.lessor.Revoke(lease.LeaseID(request.LeaseRevoke.ID))
-	case request.Alarm != nil && request.Alarm.Action != etcdserverpb.AlarmRequest_GET:
-		return fmt.Errorf("%w: an alarm has refused writes", errReplayImpossible)
+	case request.Alarm.GetAlarm() != etcdserverpb.AlarmType_NOSPACE:
+	case request.Alarm.Action == etcdserverpb.AlarmRequest_ACTIVATE:
+		r.spaceAlarms = append(r.spaceAlarms, request.Alarm.MemberID)
+	case request.Alarm.Action == etcdserverpb.AlarmRequest_DEACTIVATE:
+		r.spaceAlarms = slices.DeleteFunc(r.spaceAlarms, func(id uint64) bool { return id == request.Alarm.MemberID })
 	}
-	return nil
+}
+
+// needsSpace reports whether etcd refuses request during a space alarm.
+func needsSpace(request *etcdserverpb.InternalRaftRequest) bool {
+	return request.Put != nil || request.LeaseGrant != nil || request.Txn != nil && new(storage.BackendQuota).Cost(request.Txn) > 0
 }
 
 func (r *databaseReplica) close() {

@@ -185,9 +185,11 @@ func (c *testCluster) crashAfterChange(change func()) {
 func TestMemberStartsWithTheChecksumsOfACompactedRevision(t *testing.T) {
 	c := startLoggingCluster(t)
 	c.crashAfterChange(func() {
-		_, err := c.Commit(t.Context(), nil, catalogdb.IncrementLogSequence(), clientv3.OpDelete(control.InitialNodeCountKey))
+		response, err := c.Commit(t.Context(), nil, catalogdb.IncrementLogSequence(), clientv3.OpDelete(control.InitialNodeCountKey))
 		require.NoError(t, err)
-		require.NoError(t, c.members[0].server.discardHistory(t.Context()))
+		// Another member compacts up to the revision of its own checksums.
+		_, err = c.Etcd.Compact(t.Context(), response.Header.Revision, clientv3.WithCompactPhysical())
+		require.NoError(t, err)
 	})
 	require.NoError(t, c.members[0].checkStart(t))
 }

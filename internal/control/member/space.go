@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,11 +44,12 @@ func (s *Server) maintainSpace(ctx context.Context) {
 	}
 }
 
-// discardHistory compacts up to the current revision. A watch that is behind it loads the state again.
+// discardHistory compacts up to the revision of the checksums, which the replay after a crash needs. A watch that is behind it loads the state again.
 func (s *Server) discardHistory(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if _, err := s.local.Etcd.Compact(ctx, s.etcd.Server.KV().Rev(), clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+	revision := cmp.Or(s.verifier.replayRevision.Load(), s.etcd.Server.KV().Rev())
+	if _, err := s.local.Etcd.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 		return err
 	}
 	return s.etcd.Server.Defragment()
