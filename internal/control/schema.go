@@ -62,6 +62,8 @@ const (
 	RegistrationPrefix = "/v1/registrations/"
 	// OldClientPrefix holds, for each control member and server, the name of an old process that has recently used it.
 	OldClientPrefix = "/v1/old-clients/"
+	// UpgradeRepairKey exists from the rise to cluster version 3 until repair has resolved the failed changes of versions 1 and 2.
+	UpgradeRepairKey = "/v1/upgrade-repair"
 	// DeletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
 	// these keys, because a restore can revive a bucket.
 	DeletedBucketPrefix = "/v1/deleted-buckets/"

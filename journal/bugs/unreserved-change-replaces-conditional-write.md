@@ -8,8 +8,18 @@
 
 **Fix.** A conditional version of format 4 overtakes an uncommitted version above it whose timestamp is more than one deadline older. Reads and repair then do not spread that version. A restart into another release takes longer than a deadline, since every server must catch up.
 
-Holding the cluster at version 3 until repair is idle would not cover a server that was removed during the upgrade and returns later.
+That rule was not enough, as a second reader (a model) showed in the simulator. It needs five voters without the marker. If the other servers have restarted when the four return, a read cannot prove the failed change uncommitted, and commits it. The fences of version 3 prevent that, but an offline upgrade passed from version 2 to 4 within a second, before any repair.
 
-**Cost.** None without such a marker. The rule relies on the clocks, as all ordering of failed changes did at version 2.
+The leader therefore holds a cluster that it has raised to version 3 until each partition has once had 14 voters and no unsettled key. The first rule stays for a server that was removed during the upgrade and returns later.
 
-**Test.** `TestFailedChangeOfVersion2ReplacesNoConditionalChange`.
+| Alternative | Fault |
+|---|---|
+| Let a version of format 4 fence | It brings back the permanent 503s that settlement has removed, and a header update would move the fence |
+| Let every upgrade wait for repair | One unreadable object would also hold a cluster of version 3, whose changes have reservations |
+| Serve no write until repair has run | It also covers wrong clocks, but one dead server would then stop all writes for its whole rebuild |
+
+**Cost.** An offline upgrade from version 1 or 2 reaches version 4 only after repair, and an unreadable object holds it until that is overwritten or deleted. The first rule loses no acknowledged write, because it acts only on a version that the votes prove uncommitted, and every new timestamp exceeds the time of the conditional version.
+
+**Limit.** Both rules rely on the clocks, as all ordering of failed changes did at version 2. A failed change with a timestamp in the future is not fenced, and also replaces an unconditional write. The upgrade guide says how to avoid that.
+
+**Tests.** `TestVersion4FollowsTheRepairOfVersion2` and those in `sim/unreserved_test.go`.

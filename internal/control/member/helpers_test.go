@@ -62,6 +62,8 @@ type fakeServer struct {
 	acceptor *succession.Acceptor
 	registry *nodeid.Registry
 	stop     func()
+	// slotReports is the part of its health report that a test can set.
+	slotReports atomic.Pointer[[]health.SlotReport]
 }
 
 func (c *testCluster) allocateAddress() string {
@@ -181,7 +183,11 @@ func (s *fakeServer) Handle(call rpc.Call, payload []byte) {
 		}()
 	default:
 		go func() {
-			call.Reply(&health.Report{Status: new(admin.StorageStatus), MapVersion: s.getState().ClusterMap.Version})
+			report := &health.Report{Status: new(admin.StorageStatus), MapVersion: s.getState().ClusterMap.Version}
+			if slots := s.slotReports.Load(); slots != nil {
+				report.Slots = *slots
+			}
+			call.Reply(report)
 		}()
 	}
 }

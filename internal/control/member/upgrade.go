@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -18,16 +19,18 @@ import (
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 // An upgrade has three steps. Once every process has registered and no old one sends requests, the required version rises, and servers
 // and control members refuse older clients. Once every server has made that durable, the cluster version rises to 3, at which the
-// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4.
+// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4. A cluster that
+// had a version below 3 also waits for repair before that last step, as upgrade_repair.go explains.
 
 // runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
 // ends or the cluster has format.Latest.
 func (s *Server) runUpgrade(ctx context.Context) {
-	u := upgrader{DB: catalogdb.DB{Database: s.local}, openLog: s.openLog}
+	u := upgrader{DB: catalogdb.DB{Database: s.local}, openLog: s.openLog, monitor: &s.monitor}
 	u.MaintainRegistration(ctx, control.FormatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
 		if !s.GetStatus().Leader {
 			u.silentSteps = nil
@@ -76,6 +79,10 @@ type upgrader struct {
 	openLog LogOpener
 	// silentSteps counts the steps for which each reset of a proxy's report has been unanswered, by its revision.
 	silentSteps map[int64]int
+	// monitor points to Server.monitor.
+	monitor *atomic.Pointer[monitor]
+	// settledPartitions holds those in which this member has seen no failed change of versions 1 and 2.
+	settledPartitions map[protocol.PartitionID]bool
 }
 
 func (u *upgrader) advanceUpgrade(ctx context.Context, status operator.UpgradeStatus, oldProxies []*mvccpb.KeyValue) error {
@@ -89,7 +96,12 @@ func (u *upgrader) advanceUpgrade(ctx context.Context, status operator.UpgradeSt
 		slog.Info("every process is upgraded; refusing older ones", "required_version", format.Latest)
 		_, err = u.Commit(ctx, nil, control.PutMaximum(control.VersionKey, uint64(format.Latest)))
 	case status.ClusterVersion < format.Version3:
+		if _, err := u.Commit(ctx, nil, clientv3.OpPut(control.UpgradeRepairKey, "")); err != nil {
+			return err
+		}
 		return u.raiseClusterVersion(ctx, format.Version3)
+	case status.AwaitsRepair:
+		return u.checkRepair(ctx)
 	default:
 		if err := u.storeLogSnapshot(ctx); err != nil {
 			return fmt.Errorf("store a snapshot of the catalog on the storage servers: %w", err)

@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/controltest"
+	"ecstore/internal/control/health"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
@@ -90,12 +91,14 @@ func TestVersion4FollowsTheSnapshotOfTheLog(t *testing.T) {
 	t.Parallel()
 	c, ctx := startClusterAtVersion(t, format.Version2), t.Context()
 	c.LostKey.Store(object.LogSnapshotKey)
+	c.reportSettledSlots(func(*health.SlotReport) {})
 	server := c.connect(t.TempDir(), false)
 	go server.RegisterServer(ctx, 1, func() format.Version { return format.Latest }, func() string { return "" })
-	waitUntil(t, "cluster_version=3", func() bool { return server.GetClusterVersion() == format.Version3 })
+	waitUntil(t, "cluster_version=3 and the end of repair", func() bool {
+		return server.GetClusterVersion() == format.Version3 && !c.getUpgradeStatus().AwaitsRepair
+	})
 	u := upgrader{DB: c.DB, openLog: c.members[0].options.OpenLog}
-	status, err := c.ReadUpgradeStatus(ctx)
-	require.NoError(t, err)
+	status := c.getUpgradeStatus()
 	require.Contains(t, status.String(), "snapshot of the catalog")
 	require.ErrorIs(t, u.advanceUpgrade(ctx, status, nil), object.ErrUnavailable)
 	require.Equal(t, format.Version3, server.GetClusterVersion())

@@ -20,6 +20,8 @@ type UpgradeStatus struct {
 	RequiredVersion format.Version `json:"required_version"`
 	// AwaitedProcesses describes the processes that hold the upgrade, because they are old or down.
 	AwaitedProcesses []string `json:"awaited_processes,omitempty"`
+	// AwaitsRepair says that a server may still have the marker of a change that failed below cluster version 3.
+	AwaitsRepair bool `json:"awaits_repair,omitempty"`
 }
 
 // String returns one line for an operator.
@@ -31,6 +33,8 @@ func (s UpgradeStatus) String() string {
 	text := fmt.Sprintf("%d, upgrading to %d", s.ClusterVersion, format.Latest)
 	if s.ClusterVersion < format.Version3 {
 		text += ", and no request is served until then"
+	} else if s.AwaitsRepair {
+		text += "; waiting until repair has settled every partition"
 	} else if s.RequiredVersion == format.Latest && len(s.AwaitedProcesses) == 0 {
 		text += "; waiting until the storage servers have stored a snapshot of the catalog"
 	}
@@ -60,10 +64,11 @@ func ReadUpgradeStatus(ctx context.Context, d control.Database) (status UpgradeS
 		return status, nil, err
 	}
 	response, err := d.Commit(ctx, nil, clientv3.OpGet(control.RegistrationPrefix, clientv3.WithPrefix()), clientv3.OpGet(control.ReplicaPrefix, clientv3.WithPrefix()),
-		clientv3.OpGet(control.OldClientPrefix, clientv3.WithPrefix()))
+		clientv3.OpGet(control.OldClientPrefix, clientv3.WithPrefix()), clientv3.OpGet(control.UpgradeRepairKey))
 	if err != nil {
 		return status, nil, err
 	}
+	status.AwaitsRepair = response.Responses[3].GetResponseRange().Count > 0
 	minVersions := map[string]format.Version{}
 	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
 		registered, err := control.DecodeJSON[control.Registration](entry.Key, entry.Value)
