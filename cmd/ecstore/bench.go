@@ -35,6 +35,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Generate load, optionally inject faults, and check every answer",
 		Example: `  ecstore bench --cluster DIR --workload tiles --rate 10000 --duration 60s
   ecstore bench --cluster DIR --workload contended --clients 64 --json result.json
+  ecstore bench --cluster DIR --workload rerender --rate 20000 --writers rate=60000
   ecstore bench --cluster DIR --capacity --rate 20000
   ecstore bench --cluster DIR --fault at=10s,for=20s,kind=lag,servers=3,delay=200ms
   ecstore bench --cluster DIR --random-faults --fault-seed 7 --duration 30m --mix get=76,head=4,put=12,tag=19,delete=1`,
@@ -82,6 +83,10 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	})
 	flags.Func("second-bucket", "add competing `clients` of another bucket, such as kind=missing-keys,connections=3000", func(text string) (err error) {
 		config.SecondBucket, err = bench.ParseSecondBucket(text)
+		return err
+	})
+	flags.Func("writers", "add `changes` of the same keys on connections of their own, such as put=9,tag=1,rate=60000,connections=4096", func(text string) (err error) {
+		config.Writers, err = bench.ParseWriters(text)
 		return err
 	})
 	flags.IntVar(&config.RetryCount, "retries", 0, "repeat a refused request up to this many times, with exponential backoff")

@@ -43,6 +43,8 @@ type Config struct {
 	RequestsPerConnection int
 	// SecondBucket may be nil.
 	SecondBucket *SecondBucket
+	// Writers may be nil.
+	Writers *Writers
 	// ClientCount, if positive, selects a closed loop with that many clients.
 	ClientCount int
 	// MaxConnections bounds the open loop's requests in flight.
@@ -133,5 +135,5 @@ func (c *Config) validate() error {
 			return fmt.Errorf("%s fault at=%s is not within duration=%s", scripted.Kind, scripted.At, c.Duration)
 		}
 	}
-	return errors.Join(validateBursts(c.Bursts, c.Duration), c.Workload.Validate())
+	return errors.Join(validateBursts(c.Bursts, c.Duration), c.validateWriters(), c.Workload.Validate())
 }

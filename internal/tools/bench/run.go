@@ -30,7 +30,9 @@ type runner struct {
 	// injector is nil in a run without faults.
 	injector *faults.Injector
 	affinity *affinity
-	errors   report.ErrorSampler
+	errors   *report.ErrorSampler
+	// writers is nil unless config.Writers is set.
+	writers *runner
 	// sequenceBase is the sequence number of the next phase's first request.
 	sequenceBase uint64
 	bodyBytes    atomic.Int64
@@ -56,6 +58,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.closeThreads()
+	if config.Writers != nil {
+		if r.writers, err = r.newWriterRunner(); err != nil {
+			return nil, err
+		}
+	}
 	if config.Faults.IsEnabled() {
 		if r.injector, err = faults.NewInjector(ctx, config.Faults, config.ClusterPath, &r.config.Workload.Dataset, r.log); err != nil {
 			return nil, err
@@ -80,6 +87,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		switch {
 		case config.SearchCapacity:
 			result.Capacity, result.Load = r.searchCapacity(ctx)
+		case config.Duration > 0 && r.writers != nil:
+			r.warmUp(ctx, config.Rate)
+			result.Load, result.Writers = r.measureBesideWriters(ctx)
 		case config.Duration > 0:
 			r.warmUp(ctx, config.Rate)
 			result.Load = r.measureLoad(ctx, config.Rate, config.Duration)
@@ -123,7 +133,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 }
 
 func newRunner(ctx context.Context, config Config) (*runner, error) {
-	r := &runner{config: config, log: history.NewLog(), progress: progressWriter{output: config.Progress}}
+	r := &runner{config: config, log: history.NewLog(), errors: new(report.ErrorSampler), progress: progressWriter{output: config.Progress}}
 	dataset := &r.config.Workload.Dataset
 	dataset.Nonce = rand.Uint64()
 	var err error
@@ -210,6 +220,13 @@ func (r *runner) warmUp(ctx context.Context, rate float64) {
 
 // measureLoad runs one load phase and summarizes it.
 func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Duration) *report.Load {
+	r.runLoadPhase(ctx, rate, duration)
+	r.verifyPutETags()
+	return report.SummarizeLoad(r.loadPhase, r.log.IterateFrom(r.loadStartIndex))
+}
+
+// runLoadPhase sets loadPhase and its indexes.
+func (r *runner) runLoadPhase(ctx context.Context, rate float64, duration time.Duration) {
 	monitor := usage.StartMonitor(r.listProcesses)
 	countSentBytes := usage.StartTrafficCounter(r.config.Cluster.Processes)
 	firstIndex, ownCPUTime := r.log.Len(), usage.GetOwnCPUTime()
@@ -234,9 +251,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 		finishFaults()
 		phase.Faults = r.injector.Summarize(r.log.IterateFrom(firstIndex), r.config.Timeout)
 	}
-	r.verifyPutETags()
 	r.loadPhase, r.loadStartIndex, r.loadEndIndex = phase, firstIndex, r.log.Len()
-	return report.SummarizeLoad(phase, r.log.IterateFrom(firstIndex))
 }
 
 // verifyPutETags hashes the bodies of the PUTs since its last call, on every CPU.

@@ -49,6 +49,9 @@ func (r *runner) closeThreads() {
 		thread.loop.Close()
 	}
 	r.threads = nil
+	if r.writers != nil {
+		r.writers.closeThreads()
+	}
 }
 
 // chooseThreadCount returns the number of threads for an open loop at rate, or

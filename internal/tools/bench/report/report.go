@@ -24,6 +24,7 @@ type Report struct {
 	Preload      *Scan             `json:"preload,omitempty"`
 	Capacity     *Capacity         `json:"capacity,omitempty"`
 	Load         *Load             `json:"load,omitempty"`
+	Writers      *Load             `json:"writers,omitempty"`
 	SecondBucket *SecondBucket     `json:"second_bucket,omitempty"`
 	FinalRead    *Scan             `json:"final_read"`
 	Audit        *faults.Audit     `json:"audit,omitempty"`
@@ -100,10 +101,13 @@ func (r *Report) ListFailures(allowRefusals bool) {
 		}
 	}
 	addFailure(int64(r.Check.ViolationCount), "consistency violations")
-	if r.Load != nil {
-		if r.Check.OperationCount == 0 {
-			addFailure(r.Load.OperationCount-r.Load.AnswerCount-r.Load.RefusalCount, "wrong answers")
+	for _, load := range []*Load{r.Load, r.Writers} {
+		if load != nil && r.Check.OperationCount == 0 {
+			addFailure(load.OperationCount-load.AnswerCount-load.RefusalCount, "wrong answers")
 		}
+	}
+	// Writers are meant to exceed the capacity, so their refusals are no failure.
+	if r.Load != nil {
 		unpermittedCount := r.Load.RefusalCount
 		if r.Load.Faults != nil {
 			unpermittedCount = r.Load.Faults.RefusalsByReason[faults.ReasonNotPermitted]

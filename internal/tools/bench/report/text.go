@@ -42,6 +42,13 @@ func (r *Report) WriteText(output io.Writer, includeTimeline bool) error {
 			r.Load.writeTimeline(table)
 		}
 	}
+	if r.Writers != nil {
+		fmt.Fprint(table, "\nWriters\n")
+		r.Writers.writeLatencies(table)
+		if includeTimeline {
+			r.Writers.writeTimeline(table)
+		}
+	}
 	r.writeVerdict(table)
 	return table.Flush()
 }

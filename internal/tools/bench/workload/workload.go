@@ -66,7 +66,7 @@ type Workload struct {
 }
 
 // Names lists the predefined workloads.
-var Names = []string{"atlas", "share", "tiles", "contended", "cold", "layers"}
+var Names = []string{"atlas", "share", "tiles", "contended", "cold", "layers", "rerender"}
 
 var smallTileSizes = Sizes{Median: 2 << 10, Sigma: 0.8, Min: 100, Max: 128 << 10}
 
@@ -89,6 +89,10 @@ func Lookup(name string) (Workload, error) {
 		workload.ReadSkew, workload.WriteSkew, workload.TagSkew = 0.99, 0.99, 0.99
 	case "cold":
 		workload.KeyCount = 480_000 // 10 GiB, ten times the default proxy cache
+	case "rerender":
+		// This is the load of the viewers. The renderer is a bench.Writers.
+		workload.KeyCount, workload.Sizes = 200_000, smallTileSizes
+		workload.Mix, workload.ReadSkew = Mix{Get: 1}, 0.9
 	case "layers":
 		workload.ReadSkew, workload.WriteSkew, workload.TagSkew = 0.8, 0.8, 0.8
 		workload.KeyCount, workload.LargeKeyCount, workload.RangeFraction = 500, 4, 0.5
