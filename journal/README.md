@@ -107,6 +107,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Event loops in the proxy (rejected)](proxy-loop.md): a design that was built and dropped.
 - [CPU per message in the storage server](storage-hot-path.md): where a server's processor time went.
 - [The storage server at the peak of `atlas`](server-peak.md): the same with 3 million keys.
+- [Where a storage server's time goes with reservations](server-profile.md): a flat profile, and the plan for a flat cache.
 - [Batching in the RPC transport](rpc-batching.md): how messages share a system call.
 - [The cost of a message, and busy hosts](message-cost.md): why one connection to a host was not enough.
 - [One process per host](storage-host.md): why the servers of a machine share their connections.
