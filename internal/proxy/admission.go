@@ -26,16 +26,20 @@ const (
 var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 750 * time.Millisecond, Memory: 4 * time.Second, MinLength: 512}
 
 // operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
-// That moves the backlog from run queues and sockets into its own queue, which is fair and can shed.
-// Before that queue, an operation passes the limit of its flow.
+// That moves the backlog from run queues and sockets into its own queues, which are fair and can shed.
+// Writes are limited further while a flood of them delays viewers. Before its queue, an operation passes the limit of its flow.
 type operationLimiter struct {
-	*admission.Semaphore
+	// Writes have a semaphore of their own, so that no read waits for a permit that a write holds. reads also admits
+	// the start of listings and large uploads.
+	reads, writes   *admission.Semaphore
 	flows           admission.Isolator
 	getReplyLatency func() time.Duration
 	reportOverload  func(time.Duration)
 	refusalRate     *rate.Limiter
 	// isAdjusting is set while runAdjustments runs, which resets hasRefused for each loadSample.
 	isAdjusting, hasRefused atomic.Bool
+	// writeArrivalCount counts the admitted and refused writes since the last sample.
+	writeArrivalCount atomic.Int64
 }
 
 // operationPermit is what an operation holds while it runs.
@@ -45,13 +49,32 @@ type operationPermit struct {
 }
 
 func newOperationLimiter(getReplyLatency func() time.Duration, reportOverload func(time.Duration)) *operationLimiter {
+	config := admission.Config{
+		Policy: operationPolicy, Capacity: maxCapacity, Timeout: 5 * time.Second,
+		Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
+	}
 	return &operationLimiter{
 		getReplyLatency: getReplyLatency, reportOverload: reportOverload, refusalRate: rate.NewLimiter(minRefusalRate, minRefusalReserve),
-		Semaphore: admission.NewSemaphore(admission.Config{
-			Policy: operationPolicy, Capacity: maxCapacity, Timeout: 5 * time.Second,
-			Shares: [...]float64{admission.PriorityWrite: 0.75, admission.PriorityBackground: 0.5},
-		}),
+		reads: admission.NewSemaphore(config), writes: admission.NewSemaphore(config),
 	}
+}
+
+// isWritePriority reports whether priority is a result of Proxy.chooseWritePriority.
+func isWritePriority(priority admission.Priority) bool {
+	return priority == admission.PriorityWrite || priority == admission.PriorityBackground
+}
+
+func (l *operationLimiter) chooseSemaphore(priority admission.Priority) *admission.Semaphore {
+	if isWritePriority(priority) {
+		return l.writes
+	}
+	return l.reads
+}
+
+func (l *operationLimiter) getUsed() int64 { return l.reads.GetUsed() + l.writes.GetUsed() }
+
+func (l *operationLimiter) getWaiterCount() int64 {
+	return l.reads.GetWaiterCount() + l.writes.GetWaiterCount()
 }
 
 // acquire admits a read or a small change. It must be followed by release if it succeeds.
@@ -66,17 +89,37 @@ func (l *operationLimiter) acquire(request admission.Request) (operationPermit, 
 }
 
 func (l *operationLimiter) release(permit operationPermit) {
-	l.Release(permit.request)
+	l.releaseCapacity(permit.request)
 	permit.ticket.Finish()
 }
 
-// acquireCapacity must be followed by Release if it succeeds.
+// acquireCapacity must be followed by releaseCapacity if it succeeds.
 func (l *operationLimiter) acquireCapacity(request admission.Request) error {
 	l.startAdjustments()
-	if l.Acquire(request) != nil {
+	l.countArrival(request.Priority)
+	if l.chooseSemaphore(request.Priority).Acquire(request) != nil {
 		return l.refuseOperation()
 	}
 	return nil
+}
+
+func (l *operationLimiter) releaseCapacity(request admission.Request) {
+	l.chooseSemaphore(request.Priority).Release(request)
+}
+
+// shedEarly returns object.ErrOverloaded if acquireCapacity would now refuse request without a wait.
+func (l *operationLimiter) shedEarly(request admission.Request) error {
+	if !l.chooseSemaphore(request.Priority).ShouldShed(request) {
+		return nil
+	}
+	l.countArrival(request.Priority)
+	return l.refuseOperation()
+}
+
+func (l *operationLimiter) countArrival(priority admission.Priority) {
+	if isWritePriority(priority) {
+		l.writeArrivalCount.Add(1)
+	}
 }
 
 // waitForAdmission admits work that has its own limit, and that may wait for its client.
@@ -84,7 +127,7 @@ func (l *operationLimiter) waitForAdmission(key string, priority admission.Prior
 	request := admission.Request{Tenant: object.GetTenant(key), Priority: priority, Cost: cost}
 	err := l.acquireCapacity(request)
 	if err == nil {
-		l.Release(request)
+		l.releaseCapacity(request)
 	}
 	return err
 }
@@ -119,12 +162,16 @@ func (l *operationLimiter) runAdjustments() {
 	const idleDuration = 4 * time.Second
 	defer l.isAdjusting.Store(false)
 	controller := limitController{capacity: maxCapacity}
+	var writeLimit admission.WriteLimit
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.adjustFlowsForOneSample()
 		controller.adjustLimits(&sample)
-		l.SetCapacity(controller.capacity)
+		l.reads.SetCapacity(controller.capacity)
+		l.writes.SetCapacity(writeLimit.AdjustLimit(l.sampleWrites(&sample), controller.capacity))
 		l.adjustRefusalRate(&controller)
-		if sample.hasRefused {
+		// Larger batches delay reads, and the limit on writes would fall to make up for that.
+		limitsOnlyWrites := l.writes.GetCapacity() < controller.capacity && l.reads.GetWaiterCount() == 0
+		if sample.hasRefused && !limitsOnlyWrites {
 			l.reportOverload(2 * adjustmentInterval)
 		}
 		if controller.capacity < maxCapacity || sample.hasBacklog() || sample.throughput > 0 {
@@ -142,8 +189,15 @@ func (l *operationLimiter) adjustFlowsForOneSample() loadSample {
 		elapsed, finishedCount = elapsed+duration, finishedCount+l.flows.AdjustLimits(duration, l.getReplyLatency())
 	}
 	return loadSample{
-		replyLatency: l.getReplyLatency(), used: l.GetUsed(), waiterCount: l.GetWaiterCount(),
+		duration: elapsed, replyLatency: l.getReplyLatency(), used: l.getUsed(), waiterCount: l.getWaiterCount(),
 		hasRefused: l.hasRefused.Swap(false), throughput: float64(finishedCount) / elapsed.Seconds(),
+	}
+}
+
+func (l *operationLimiter) sampleWrites(sample *loadSample) admission.WriteSample {
+	return admission.WriteSample{
+		Duration: sample.duration, Latency: sample.replyLatency, ViewerRate: l.flows.GetViewerRate(),
+		ArrivalCount: l.writeArrivalCount.Swap(0), RunningCost: l.writes.GetUsed(),
 	}
 }
 
@@ -154,17 +208,14 @@ func (l *operationLimiter) adjustRefusalRate(controller *limitController) {
 
 // ShedEarly returns object.ErrOverloaded if a read, or a write, in the named bucket would now be shed.
 func (p *Proxy) ShedEarly(bucketName string, isWrite bool) error {
-	if p.operations.GetWaiterCount() == 0 {
+	if p.operations.getWaiterCount() == 0 {
 		return nil
 	}
 	request := admission.Request{Tenant: object.GetTenant(bucketName)}
 	if isWrite {
 		request.Priority = admission.PriorityWrite
 	}
-	if p.operations.ShouldShed(request) {
-		return p.operations.refuseOperation()
-	}
-	return nil
+	return p.operations.shedEarly(request)
 }
 
 // PaceRefusal returns when a client may be told of object.ErrOverloaded.

@@ -30,6 +30,15 @@ type modelCluster struct {
 	answerCount, refusalCount atomic.Int64
 }
 
+// enqueueOperation returns the time until the reply.
+func (c *modelCluster) enqueueOperation(serviceTime time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delay := max(time.Until(c.busyEnd), 0) + serviceTime
+	c.busyEnd = time.Now().Add(delay)
+	return delay + c.latency + time.Duration(c.extraLatency.Load())
+}
+
 func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 	permit, err := c.limiter.acquire(admission.Request{Tenant: tenant})
 	if err != nil {
@@ -38,11 +47,7 @@ func (c *modelCluster) executeRead(tenant admission.Tenant) error {
 		return err
 	}
 	defer c.limiter.release(permit)
-	c.mutex.Lock()
-	delay := max(time.Until(c.busyEnd), 0) + c.serviceTime
-	c.busyEnd = time.Now().Add(delay)
-	c.mutex.Unlock()
-	delay += c.latency + time.Duration(c.extraLatency.Load())
+	delay := c.enqueueOperation(c.serviceTime)
 	time.Sleep(delay)
 	c.replyLatency.Store(int64(delay))
 	c.answerCount.Add(1)
@@ -76,7 +81,7 @@ func runClosedLoop(t *testing.T, c *modelCluster, clientCount int, action func(*
 		action(t)
 		stopClients()
 		time.Sleep(10 * time.Second)
-		assert.EqualValues(t, maxCapacity, c.limiter.GetCapacity())
+		assert.EqualValues(t, maxCapacity, c.limiter.reads.GetCapacity())
 	})
 }
 
@@ -147,7 +152,7 @@ func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
 	runClosedLoop(t, c, 4000, func(t *testing.T) {
 		for range 4 * time.Second / adjustmentInterval {
 			time.Sleep(adjustmentInterval)
-			assert.Greater(t, c.limiter.GetUsed(), int64(saturatedCapacity/2))
+			assert.Greater(t, c.limiter.getUsed(), int64(saturatedCapacity/2))
 		}
 		assert.InEpsilon(t, 20_000, c.answerCount.Load(), 0.02)
 		assert.Positive(t, c.refusalCount.Load())
@@ -172,7 +177,7 @@ func TestMainBucketRecoversFromABurstBesideAnother(t *testing.T) {
 		offerLoad(2*time.Second, 3)
 		c.refusalCount.Store(0)
 		offerLoad(time.Second, 3)
-		assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount())
+		assert.Zero(t, c.refusalCount.Load()+c.limiter.getWaiterCount())
 	})
 }
 
@@ -199,7 +204,7 @@ func TestRetryingBucketRecoversBesideAnother(t *testing.T) {
 			offerLoad(5*time.Second, 3)
 			c.refusalCount.Store(0)
 			offerLoad(2*time.Second, 3)
-			assert.Zero(t, c.refusalCount.Load()+c.limiter.GetWaiterCount(), "normal_duration=%s", normalDuration)
+			assert.Zero(t, c.refusalCount.Load()+c.limiter.getWaiterCount(), "normal_duration=%s", normalDuration)
 		})
 	}
 }
@@ -227,7 +232,7 @@ func TestLatencyWithoutQueueingIsNotShed(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 			go c.executeRead(0)
 		}
-		assert.Zero(t, c.limiter.GetWaiterCount())
+		assert.Zero(t, c.limiter.getWaiterCount())
 	})
 	require.Zero(t, c.refusalCount.Load())
 }
@@ -245,7 +250,7 @@ func testStalledUploadsHoldNoShareOfTheOperations(t *testing.T) {
 		}), 100<<(index%2*14)), io.ErrUnexpectedEOF)
 	}, func() {
 		require.NoError(t, putBody(p, "b/tile", bytes.NewReader(generateBody(100)), 100))
-		require.Zero(t, p.operations.GetUsed())
+		require.Zero(t, p.operations.getUsed())
 	})
 }
 
@@ -284,7 +289,7 @@ func TestOperationsThatAwaitLaggingServersDoNotBlockALightLoad(t *testing.T) {
 	runClosedLoop(t, c, 0, func(t *testing.T) {
 		for range 4 * saturatedCapacity {
 			require.NoError(t, c.limiter.acquireCapacity(admission.Request{}))
-			defer c.limiter.Release(admission.Request{})
+			defer c.limiter.releaseCapacity(admission.Request{})
 		}
 		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 			assert.NoError(t, c.executeRead(0))

@@ -130,7 +130,7 @@ func (p *Proxy) attemptWrite(
 		permit := p.buildWriteRequest(request.Key)
 		err = p.operations.acquireCapacity(permit)
 		if err == nil {
-			defer p.operations.Release(permit)
+			defer p.operations.releaseCapacity(permit)
 		}
 	}
 	if err == nil && completeOptions != nil {
