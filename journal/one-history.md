@@ -72,6 +72,9 @@ are lost. `--majority-lost` answers that. These runbooks ran on real processes, 
 
 A false confirmation of `--majority-lost` can fork the history, and so can a restore on copies of most disks.
 
-By reasoning, one more case is left. A control plane commits versions that only a minority receives, and is then replaced by a copy
+One more case is a [known issue](../docs/known-issues.md#an-acknowledged-change-is-lost). A control plane commits versions that only a minority receives, and is then replaced by a copy
 of its directory at the majority's version. If it acknowledges a reversible change, such as an address, before that minority returns,
-the minority's higher version can undo it. Membership pauses when that happens.
+the minority's higher version can undo it. Membership pauses when that happens. `TestKnownIssueMinorityUndoesANodeUpdateAfterARollback` shows it.
+
+No small fix is known, because nothing that the command can reach shows the rollback. The merge would have to know which of two maps was
+acknowledged later, for example from a generation that each new leader begins on a majority. That was not built.

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 // A change that failed at cluster version 1 or 2 has left no reservation, so no settlement knows of it.
@@ -81,7 +85,25 @@ func TestRetryPublishesACompletionThatAHeaderUpdateHasInvalidated(t *testing.T) 
 	}
 }
 
-// Before repair, a write cannot learn the timestamp of such a change while its servers are down, which is a stated limit.
+// Before repair, a write cannot learn the timestamp of an unreserved change while the servers with its marker are down.
+// The script runs at cluster version 3, which an upgrade does not leave until repair has ended.
+func TestKnownIssueFailedChangeOfVersion2FromFastClocksReplacesALaterPut(t *testing.T) {
+	runFenceScript(t, func(s *script, kind requestKind) {
+		failed := s.failWithClockSkew(kind, span(0, 3), time.Hour)
+		// The check of timestamps would end the script at the next commit, before the loss shows.
+		s.key.history = slices.DeleteFunc(s.key.history, func(r *clientRequest) bool { return r == failed })
+		s.eraseReservations()
+		s.stop(span(0, 3))
+		s.wait(time.Minute)
+		later := s.requireOutcome(s.begin(1, requestPut), outcomeSuccess)
+		s.requireData(later)
+		s.restart(span(0, 3))
+		s.enableRepair()
+		s.waitUntil("all slots have the same marker", func() bool { return s.findMarkers(failed) == allSlots || s.findMarkers(later) == allSlots })
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, allSlots, s.findMarkers(later)) })
+	})
+}
+
 func TestRepairEndsTheLeadOfAFailedChangeFromFastClocks(t *testing.T) {
 	runAtBothVersions(t, func(s *script, kind requestKind) {
 		s.failWithClockSkew(kind, span(0, 3), time.Hour)
