@@ -59,7 +59,15 @@ With a margin of 1 ms, other floods caused no refusal of a viewer either. A 503 
 
 ## Alternating runs
 
-The final code was not run on the idle machine. These runs had 6 cores of a busy one, 2,000 keys and 3 to 6 s each, so they support no claim about speed.
+The final code, 41d2269, alternated with ba600c4 on an idle machine with 32 cores, at 20,000 GETs/s beside 70,000 offered PUTs/s for 12 s. The host withheld 218, 26 and 7 CPU-seconds
+of the old runs, and 107, 23 and 62 of the new ones.
+
+| | Viewers refused | GET p99, ms | GET p99 without writers, ms | PUTs/s | p99 of a writer's 503, ms |
+|---|---|---|---|---|---|
+| ba600c4 | 0, 0, 49,391 | 295, 42, timeout | 6.2, 2.7, 2.5 | 16,807, 24,616, 11,403 | 64, 53, 151 |
+| 41d2269 | 0, 0, 0 | 18.4, 16.6, 20.9 | 2.6, 2.5, 2.8 | 17,434, 22,626, 18,305 | 6.0, 6.0, 7.5 |
+
+The following runs had 6 cores of a busy one, 2,000 keys and 3 to 6 s each, so they support no claim about speed.
 
 | Load | Before | After |
 |---|---|---|
