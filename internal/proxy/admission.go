@@ -27,7 +27,7 @@ var operationPolicy = admission.Policy{Target: 10 * time.Millisecond, Interval: 
 
 // operationLimiter admits the operations of a proxy. It lowers their number while the cluster is congested.
 // That moves the backlog from run queues and sockets into its own queues, which are fair and can shed.
-// Writes are limited further while a flood of them delays viewers. Before its queue, an operation passes the limit of its flow.
+// Before its queue, an operation passes the limit of its flow.
 type operationLimiter struct {
 	// Writes have a semaphore of their own, so that no read waits for a permit that a write holds. reads also admits
 	// the start of listings and large uploads.
@@ -38,8 +38,6 @@ type operationLimiter struct {
 	refusalRate     *rate.Limiter
 	// isAdjusting is set while runAdjustments runs, which resets hasRefused for each loadSample.
 	isAdjusting, hasRefused atomic.Bool
-	// writeArrivalCount counts the admitted and refused writes since the last sample.
-	writeArrivalCount atomic.Int64
 }
 
 // operationPermit is what an operation holds while it runs.
@@ -96,7 +94,6 @@ func (l *operationLimiter) release(permit operationPermit) {
 // acquireCapacity must be followed by releaseCapacity if it succeeds.
 func (l *operationLimiter) acquireCapacity(request admission.Request) error {
 	l.startAdjustments()
-	l.countArrival(request.Priority)
 	if l.chooseSemaphore(request.Priority).Acquire(request) != nil {
 		return l.refuseOperation()
 	}
@@ -112,14 +109,7 @@ func (l *operationLimiter) shedEarly(request admission.Request) error {
 	if !l.chooseSemaphore(request.Priority).ShouldShed(request) {
 		return nil
 	}
-	l.countArrival(request.Priority)
 	return l.refuseOperation()
-}
-
-func (l *operationLimiter) countArrival(priority admission.Priority) {
-	if isWritePriority(priority) {
-		l.writeArrivalCount.Add(1)
-	}
 }
 
 // waitForAdmission admits work that has its own limit, and that may wait for its client.
@@ -162,16 +152,17 @@ func (l *operationLimiter) runAdjustments() {
 	const idleDuration = 4 * time.Second
 	defer l.isAdjusting.Store(false)
 	controller := limitController{capacity: maxCapacity}
-	var writeLimit admission.WriteLimit
 	for idleTime := time.Duration(0); idleTime < idleDuration; idleTime += adjustmentInterval {
 		sample := l.adjustFlowsForOneSample()
 		controller.adjustLimits(&sample)
-		l.reads.SetCapacity(controller.capacity)
-		l.writes.SetCapacity(writeLimit.AdjustLimit(l.sampleWrites(&sample), controller.capacity))
+		// Writes that started under a higher capacity still delay every read. The capacity for reads falls only once
+		// those writes have ended, because reads would otherwise be shed for a backlog that they did not cause.
+		if l.writes.GetUsed() <= controller.capacity || controller.capacity > l.reads.GetCapacity() {
+			l.reads.SetCapacity(controller.capacity)
+		}
+		l.writes.SetCapacity(controller.capacity)
 		l.adjustRefusalRate(&controller)
-		// Larger batches delay reads, and the limit on writes would fall to make up for that.
-		limitsOnlyWrites := l.writes.GetCapacity() < controller.capacity && l.reads.GetWaiterCount() == 0
-		if sample.hasRefused && !limitsOnlyWrites {
+		if sample.hasRefused {
 			l.reportOverload(2 * adjustmentInterval)
 		}
 		if controller.capacity < maxCapacity || sample.hasBacklog() || sample.throughput > 0 {
@@ -189,15 +180,8 @@ func (l *operationLimiter) adjustFlowsForOneSample() loadSample {
 		elapsed, finishedCount = elapsed+duration, finishedCount+l.flows.AdjustLimits(duration, l.getReplyLatency())
 	}
 	return loadSample{
-		duration: elapsed, replyLatency: l.getReplyLatency(), used: l.getUsed(), waiterCount: l.getWaiterCount(),
+		replyLatency: l.getReplyLatency(), used: l.getUsed(), waiterCount: l.getWaiterCount(),
 		hasRefused: l.hasRefused.Swap(false), throughput: float64(finishedCount) / elapsed.Seconds(),
-	}
-}
-
-func (l *operationLimiter) sampleWrites(sample *loadSample) admission.WriteSample {
-	return admission.WriteSample{
-		Duration: sample.duration, Latency: sample.replyLatency, ViewerRate: l.flows.GetViewerRate(),
-		ArrivalCount: l.writeArrivalCount.Swap(0), RunningCost: l.writes.GetUsed(),
 	}
 }
 

@@ -21,9 +21,9 @@ const (
 
 // loadSample describes one adjustmentInterval.
 type loadSample struct {
-	duration, replyLatency time.Duration
-	used, waiterCount      int64
-	hasRefused             bool
+	replyLatency      time.Duration
+	used, waiterCount int64
+	hasRefused        bool
 	// throughput is in operations per second.
 	throughput float64
 }

@@ -40,6 +40,5 @@ func registerLimiterMetrics(registerer prometheus.Registerer, limiter *operation
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("ecstore_proxy_operation_limit", "The limit on operations in progress, in reads. It falls while the cluster is congested.", limiter.reads.GetCapacity)
-	addGauge("ecstore_proxy_write_limit", "The limit on small writes in progress, in reads. It also falls while a flood of writes delays viewers.", limiter.writes.GetCapacity)
 	addGauge("ecstore_proxy_waiting_operations", "Operations that wait for admission.", limiter.getWaiterCount)
 }

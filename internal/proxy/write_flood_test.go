@@ -71,7 +71,7 @@ func (m *writeModel) resetCounters() {
 	}
 }
 
-func TestFloodOfWritesGetsWhatTheViewersOfItsBucketLeave(t *testing.T) {
+func TestFloodOfWritesCausesNoRefusalOfTheViewersOfItsBucket(t *testing.T) {
 	const viewerRate, remainingWriteRate = 5000, 3000
 	for _, writeRate := range []int{2 * remainingWriteRate, 5 * remainingWriteRate} {
 		runWriteModel(t, time.Millisecond, func(t *testing.T, m *writeModel) {
@@ -81,25 +81,15 @@ func TestFloodOfWritesGetsWhatTheViewersOfItsBucketLeave(t *testing.T) {
 
 			maxLatency := m.offerLoad(4*time.Second, viewerRate, writeRate)
 			assert.Zero(t, m.refusalCount.Load(), "write_rate=%d", writeRate)
-			assert.Less(t, maxLatency, 20*time.Millisecond, "write_rate=%d", writeRate)
+			// A read waits at most for the writes that saturatedCapacity admits.
+			assert.Less(t, maxLatency, saturatedCapacity/writeCost*modelWriteTime, "write_rate=%d", writeRate)
 			assert.Greater(t, float64(m.writeCount.Load())/4, 0.8*remainingWriteRate, "write_rate=%d", writeRate)
 			assert.Positive(t, m.writeRefusalCount.Load())
 		})
 	}
 }
 
-func TestWritesGetTheWholeCapacityOnceTheViewersHaveLeft(t *testing.T) {
-	runWriteModel(t, time.Millisecond, func(t *testing.T, m *writeModel) {
-		m.offerLoad(2*time.Second, 2000, 8000)
-		assert.Less(t, m.limiter.writes.GetCapacity(), m.limiter.reads.GetCapacity())
-		m.offerLoad(time.Second, 0, 8000)
-		m.offerLoad(time.Second, 0, 8000)
-		assert.Equal(t, m.limiter.reads.GetCapacity(), m.limiter.writes.GetCapacity())
-		assert.InEpsilon(t, 4000, m.writeCount.Load(), 0.02)
-	})
-}
-
-func TestClosedLoopOfTheUsualMixHasNoLimitOnWrites(t *testing.T) {
+func TestClosedLoopOfTheUsualMixKeepsTheThroughput(t *testing.T) {
 	runWriteModel(t, time.Millisecond, func(t *testing.T, m *writeModel) {
 		var clients sync.WaitGroup
 		defer clients.Wait()
@@ -118,10 +108,7 @@ func TestClosedLoopOfTheUsualMixHasNoLimitOnWrites(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		m.resetCounters()
-		for range 3 * time.Second / adjustmentInterval {
-			time.Sleep(adjustmentInterval)
-			assert.Equal(t, m.limiter.reads.GetCapacity(), m.limiter.writes.GetCapacity())
-		}
+		time.Sleep(3 * time.Second)
 		busyTime := time.Duration(m.answerCount.Load())*modelReadTime + time.Duration(m.writeCount.Load())*modelWriteTime
 		assert.InEpsilon(t, 3*time.Second, busyTime, 0.02)
 		assert.Zero(t, m.writeRefusalCount.Load())
@@ -143,5 +130,14 @@ func TestWritesThatFitAreServedByDistantServers(t *testing.T) {
 		m.offerLoad(10*time.Second, 1000, 2000)
 		m.offerLoad(3*time.Second, 1000, 2000)
 		assert.Zero(t, m.writeRefusalCount.Load()+m.limiter.getWaiterCount())
+	})
+}
+
+func TestWritesBelowTheCapacityAreNotRefusedWhenAllServersStartToLag(t *testing.T) {
+	runWriteModel(t, time.Millisecond, func(t *testing.T, m *writeModel) {
+		m.offerLoad(2*time.Second, 1000, 2000)
+		m.extraLatency.Store(int64(20 * time.Millisecond))
+		m.offerLoad(4*time.Second, 1000, 2000)
+		assert.Zero(t, m.writeRefusalCount.Load())
 	})
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// usualRateWindow is the time constant of a flow's usual rate.
 	usualRateWindow = 30 * time.Second
+	// The base latency is a moving average over baseWindow, which rises at most e-fold per baseIncreaseWindow.
+	baseWindow, baseIncreaseWindow = 800 * time.Millisecond, 1600 * time.Millisecond
 	// AdjustmentInterval is the time between calls of AdjustLimits. A limit overshoots the capacity for about that long.
 	AdjustmentInterval = 10 * time.Millisecond
 )
@@ -29,7 +31,7 @@ type Isolator struct {
 
 	// Only AdjustLimits uses these.
 	sampledFlows []*isolatedFlow
-	base         baseLatency
+	baseLatency  time.Duration
 }
 
 // Ticket stands for a request that an Isolator has admitted.
@@ -102,7 +104,7 @@ func (i *Isolator) AdjustLimits(duration, latency time.Duration) (finishedCount 
 	hasExcessLoad, hasViewers := false, slices.ContainsFunc(i.sampledFlows, (*isolatedFlow).hasViewers)
 	for _, f := range i.sampledFlows {
 		f.adjustDrainRate(duration)
-		guaranteedRate := f.adjustLimit(&protected, duration, latency, i.base.value)
+		guaranteedRate := f.adjustLimit(&protected, duration, latency, i.baseLatency)
 		f.rate.Store(f.computePacingRate())
 		// Until a flow is established, a backlog may be that of the main tenant, but only if it includes viewers.
 		isExcess := (protected.isEstablished() || hasViewers && !f.hasViewers()) && f.hasExcessDemand()
@@ -115,7 +117,7 @@ func (i *Isolator) AdjustLimits(duration, latency time.Duration) (finishedCount 
 		}
 	}
 	i.initialLimit.Store(int64(protected.computeGuaranteedRate(0)))
-	i.base.addSample(duration, latency, hasExcessLoad)
+	i.adjustBaseLatency(duration, latency, hasExcessLoad)
 	return finishedCount
 }
 
@@ -139,10 +141,9 @@ func (i *Isolator) sampleFlows(duration time.Duration) (finishedCount int64) {
 	return finishedCount
 }
 
-// GetViewerRate returns the reads of viewers per second in all flows. It must not be called concurrently with AdjustLimits.
-func (i *Isolator) GetViewerRate() (viewerRate float64) {
-	for _, f := range i.sampledFlows {
-		viewerRate += f.viewerRate
+// adjustBaseLatency lets the base rise only while no limit could lower the latency, and too slowly to follow the start of a flood.
+func (i *Isolator) adjustBaseLatency(duration, latency time.Duration, hasExcessLoad bool) {
+	if step := float64(latency-i.baseLatency) * computeWeight(duration, baseWindow); step < 0 || !hasExcessLoad {
+		i.baseLatency += time.Duration(min(step, float64(i.baseLatency+targetMargin)*computeWeight(duration, baseIncreaseWindow)))
 	}
-	return viewerRate
 }
