@@ -244,3 +244,8 @@ any cluster's, so the counts only rank the [cases](../docs/design/refusals.md). 
 | A fault occurs late in a read | 11 |
 | An unfinished version needs too many probes | 0.04 |
 | More than 4 former holders were asked for an older version | 0 |
+
+## An open refusal at cluster version 4
+
+In a run of fresh seeds from 9,100,000,000 at commit 0d680f4, seed 9100730447 failed the refusal check. A conditional tag update got 503 with an unknown outcome, although enough slots
+were reachable. It has not been diagnosed, and has no script.
