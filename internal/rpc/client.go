@@ -58,10 +58,12 @@ type ClientConfig struct {
 
 // Client owns the outbound connections of a process. It is safe for concurrent use.
 type Client struct {
-	config   ClientConfig
-	flushers flusherPool
-	queues   [laneCount]queueBudget
-	stop     chan struct{}
+	config ClientConfig
+	load   loadReport
+	// LaneChange has separate flushers, so that its links change neither the sweep interval of reads nor the length of their sweeps.
+	flushers, changeFlushers flusherPool
+	queues                   [laneCount]queueBudget
+	stop                     chan struct{}
 	// goroutines counts everything that may invoke a Receiver.
 	goroutines sync.WaitGroup
 
@@ -110,15 +112,24 @@ func NewClient(config ClientConfig) *Client {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, timeout.RPCIdle)
 	config.SharedDialTimeout = cmp.Or(config.SharedDialTimeout, 100*time.Millisecond)
 	stop := make(chan struct{})
-	return &Client{
+	c := &Client{
 		config:       config,
-		flushers:     flusherPool{stop: stop},
 		stop:         stop,
 		dials:        map[dialKey]*pendingDial{},
 		incarnations: map[uint32]uint64{},
 		peers:        map[peerKey]*Peer{},
 		connections:  map[*clientConnection]struct{}{},
 	}
+	c.flushers = flusherPool{stop: stop, load: &c.load}
+	c.changeFlushers = flusherPool{stop: stop, load: &c.load}
+	return c
+}
+
+func (c *Client) getFlusherPool(lane Lane) *flusherPool {
+	if lane == LaneChange {
+		return &c.changeFlushers
+	}
+	return &c.flushers
 }
 
 // GetPeer returns the handle for node id at address, without connecting. Equal
@@ -163,6 +174,7 @@ func (c *Client) Close() {
 		connection.closeLink(ErrClosed)
 	}
 	c.flushers.closeStagingQueues()
+	c.changeFlushers.closeStagingQueues()
 	c.goroutines.Wait()
 }
 

@@ -25,8 +25,8 @@ const (
 // are busy, interactive requests wait up to half of it to share a write. isOverloaded lifts
 // maxFramesPerInterval, because throughput then matters more than latency.
 func (c *Client) SetReplyLatency(latency time.Duration, isOverloaded bool) {
-	c.flushers.load.replyLatency.Store(int64(latency))
-	c.flushers.load.isOverloaded.Store(isOverloaded)
+	c.load.replyLatency.Store(int64(latency))
+	c.load.isOverloaded.Store(isOverloaded)
 }
 
 // loadReport holds the arguments of Client.SetReplyLatency.

@@ -110,7 +110,8 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 // flusherPool starts flushers on demand, at most one per two processors.
 type flusherPool struct {
 	stop <-chan struct{}
-	load loadReport
+	// load is nil on a server.
+	load *loadReport
 
 	mutex    sync.Mutex
 	flushers []*flusher
@@ -128,7 +129,7 @@ func (p *flusherPool) assignFlusher(lane Lane) *flusher {
 	}
 	if f == nil || f.pacer.peerCount.Load() >= linksPerFlusher && len(p.flushers) < runtime.GOMAXPROCS(0)/2 {
 		f = &flusher{wakeup: make(chan struct{}, 1)}
-		f.pacer.load = &p.load
+		f.pacer.load = p.load
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}
@@ -148,7 +149,7 @@ func (p *flusherPool) closeStagingQueues() {
 
 // countLink counts the open links that the flusher sweeps.
 func (f *flusher) countLink(lane Lane, delta int64) {
-	if lane == LaneInteractive {
+	if lane.isBatched() {
 		f.pacer.peerCount.Add(delta)
 	}
 }

@@ -161,7 +161,7 @@ func (l *link) discardFramesLocked() { l.queue, l.tail, l.frameCount = nil, nil,
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
-	if l.lane != LaneInteractive || l.flusher == nil {
+	if !l.lane.isBatched() || l.flusher == nil {
 		l.startWriterAndUnlock()
 		return
 	}

@@ -40,7 +40,7 @@ type pacer struct {
 	frameCount      int
 	writeCount      int
 
-	// load is nil unless the flusher belongs to a pool, which also counts its peers.
+	// load is nil unless the flusher belongs to a Client.
 	load      *loadReport
 	peerCount atomic.Int64
 

@@ -20,7 +20,7 @@ const MaxMessageSize = 8 << 20
 // repair traffic never queues ahead of small requests.
 type Lane uint8
 
-// The lanes. Only LaneInteractive is tuned for small messages.
+// The lanes. Only LaneInteractive and LaneChange are tuned for small messages.
 const (
 	LaneInteractive Lane = iota
 	LaneBulk
@@ -44,6 +44,9 @@ func (l Lane) getWireLane() Lane {
 	}
 	return l
 }
+
+// isBatched reports whether a flusher writes the frames of the lane in sweeps.
+func (l Lane) isBatched() bool { return l == LaneInteractive || l == LaneChange }
 
 // String returns the name of the lane.
 func (l Lane) String() string {
