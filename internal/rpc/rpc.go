@@ -8,6 +8,7 @@
 package rpc
 
 import (
+	"ecstore/internal/base/ablation"
 	"errors"
 	"fmt"
 	"time"
@@ -46,7 +47,9 @@ func (l Lane) getWireLane() Lane {
 }
 
 // isBatched reports whether a flusher writes the frames of the lane in sweeps.
-func (l Lane) isBatched() bool { return l == LaneInteractive || l == LaneChange }
+func (l Lane) isBatched() bool {
+	return l == LaneInteractive || l == LaneChange && ablation.ForceChangeLane.Load() != 1
+}
 
 // String returns the name of the lane.
 func (l Lane) String() string {
