@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"ecstore/internal/base/ablation"
 	"time"
 
 	"ecstore/internal/protocol"
@@ -28,7 +27,7 @@ func (c *Cluster) HasFetchBacklog(key string) bool {
 // chooseConnection prefers the connection of reads, whose batches all requests then share. It keeps the commit
 // of a bulk write behind the first land to its slot, whose fragment the reply must list.
 func (r *Run) chooseConnection(slot protocol.Slot, request *protocol.Request) rpc.Lane {
-	if !r.FetchesFragments && (ablation.ForceChangeLane.Load() != 0 || int64(r.now) < r.cluster.fetchBacklogEnd.Load()) {
+	if !r.FetchesFragments && int64(r.now) < r.cluster.fetchBacklogEnd.Load() {
 		r.shortLane = rpc.LaneChange
 	}
 	if r.lane == rpc.LaneInteractive || r.DrainedSlots.Contains(slot) ||

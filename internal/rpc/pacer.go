@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"ecstore/internal/base/ablation"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -88,9 +87,6 @@ func (p *pacer) updateInterval(now time.Duration) {
 	if p.load != nil {
 		latency := time.Duration(p.load.replyLatency.Load())
 		interval = max(interval, computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.frameCount, p.load.isOverloaded.Load()))
-	}
-	if v := ablation.SweepMicros.Load(); v != 0 {
-		interval = min(interval, time.Duration(v)*time.Microsecond)
 	}
 	p.interval.Store(int64(interval))
 	p.windowStartTime, p.frameCount, p.writeCount = now, 0, 0

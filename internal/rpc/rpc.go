@@ -8,7 +8,6 @@
 package rpc
 
 import (
-	"ecstore/internal/base/ablation"
 	"errors"
 	"fmt"
 	"time"
@@ -47,9 +46,7 @@ func (l Lane) getWireLane() Lane {
 }
 
 // isBatched reports whether a flusher writes the frames of the lane in sweeps.
-func (l Lane) isBatched() bool {
-	return l == LaneInteractive || l == LaneChange && ablation.ForceChangeLane.Load() != 1
-}
+func (l Lane) isBatched() bool { return l == LaneInteractive || l == LaneChange }
 
 // String returns the name of the lane.
 func (l Lane) String() string {

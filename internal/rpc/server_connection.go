@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"ecstore/internal/base/ablation"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,7 +85,7 @@ func (b *ReplyBatch) AddReply(call Call, encoder Encoder) {
 	if !call.enqueueReplyAndLock(encoder) {
 		return
 	}
-	if delay := decodeReplyDelay(call.id); delay > 0 && ablation.PromptReplies.Load() == 0 {
+	if delay := decodeReplyDelay(call.id); delay > 0 {
 		call.channel.connection.deferFlushAndUnlock(delay)
 		return
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"ecstore/internal/base/ablation"
 	"math"
 	"sync/atomic"
 	"time"
@@ -99,16 +98,6 @@ func (p *commitPacer) getNextStart() time.Duration {
 	case p.rate < minPacedRate:
 		return p.lastStart + interval
 	}
-	if v := ablation.CommitMicros.Load(); v != 0 {
-		return p.lastStart + time.Duration(v)*time.Microsecond
-	}
 	load := p.rate / fullLoadRate
-	if v := ablation.MaxMicros.Load(); v != 0 {
-		return p.lastStart + max(interval, min(time.Duration(float64(p.maxInterval)*load*load*load), time.Duration(v)*time.Microsecond))
-	}
-	if v := ablation.MinPercent.Load(); v != 0 {
-		share := min(max((ablation.Meter.GetUtilization()-float64(v)/100)/0.2, 0.125), 1)
-		return p.lastStart + max(interval, time.Duration(share*float64(p.maxInterval)*min(load*load*load, 1/load)))
-	}
 	return p.lastStart + max(interval, time.Duration(float64(p.maxInterval)*min(load*load*load, 1/load)))
 }

@@ -1,7 +1,6 @@
 package diskio
 
 import (
-	"ecstore/internal/base/ablation"
 	"errors"
 	"fmt"
 	"unsafe"
@@ -25,10 +24,6 @@ func readCached(file *vfs.File, descriptor uintptr, buffer []byte, offset int64)
 func ReadWithoutWaiting(descriptor uintptr, buffer []byte, offset int64) int {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))
-	if ablation.RawRead.Load() != 0 {
-		count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-		return int(count)
-	}
 	count, _, _ := unix.Syscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return int(count)
 }
