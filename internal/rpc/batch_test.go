@@ -64,6 +64,28 @@ func TestBatchedCallsReceiveTheirOwnReplies(t *testing.T) {
 	callers.Wait()
 }
 
+func TestChangeLaneIsBatchedByItsOwnFlusher(t *testing.T) {
+	peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), true)
+	for range 2 {
+		_, err := peer.Exchange(t.Context(), LaneChange, Bytes("echo"))
+		require.NoError(t, err)
+	}
+	changeFlusher := peer.loadChannel(LaneChange).stagingFlusher.Load()
+	require.NotNil(t, changeFlusher)
+	require.NotSame(t, peer.loadChannel(LaneInteractive).stagingFlusher.Load(), changeFlusher)
+
+	// A staged message stays on its lane when its connection has to be replaced.
+	closedChannel := peer.loadChannel(LaneChange)
+	closedChannel.connection.closeLink(errIdle)
+	outcomes := make(chan callOutcome, 1)
+	receiver := ReceiverFunc(func(_ uint32, payload []byte, err error) { outcomes <- callOutcome{string(payload), err} })
+	data, err := appendDraft(nil, Bytes("echo"))
+	require.NoError(t, err)
+	changeFlusher.stageMessages(&messageList{[]stagedMessage{{closedChannel, receiver, 0, uint32(len(data))}}, data})
+	require.Equal(t, callOutcome{payload: "echo"}, awaitValue(t, outcomes))
+	require.NotSame(t, closedChannel, peer.loadChannel(LaneChange))
+}
+
 func TestNotifyDoesNotOvertakeAFlushedBatch(t *testing.T) {
 	received := make(chan string, 4)
 	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, payload []byte) {
