@@ -40,6 +40,7 @@ func newStorageCommand() *cobra.Command {
 	var flags storageFlags
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		flags.configureHeap(1)
+		raiseTimerSlack()
 		return flags.serveStorage(ctx, p, nil, 1)
 	})
 	flags.addFlags(command)
