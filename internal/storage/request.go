@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -89,18 +90,20 @@ var prefetchHints = sync.Pool{New: func() any { return new([engine.MaxPrefetchCo
 func (s *Server) Prefetch(payloads [][]byte) {
 	pooled := prefetchHints.Get().(*[engine.MaxPrefetchCount]engine.PrefetchHint)
 	defer prefetchHints.Put(pooled)
-	hints := pooled[:0]
-	for _, payload := range payloads {
-		if key, partition, kind, needsMarker := wire.PeekRequest(payload); key != nil && int(partition) < len(s.partitions.views) {
-			prefetch.LoadValue(s.GetPartition(partition))
-			hints = append(hints, engine.PrefetchHint{
-				Key: buffer.AliasString(key), Partition: partition, NeedsValues: needsMarker,
-				IsChange: kind != protocol.RequestRead,
-			})
+	for chunk := range slices.Chunk(payloads, len(pooled)) {
+		hints := pooled[:0]
+		for _, payload := range chunk {
+			if key, partition, kind, needsMarker := wire.PeekRequest(payload); key != nil && int(partition) < len(s.partitions.views) {
+				prefetch.LoadValue(s.GetPartition(partition))
+				hints = append(hints, engine.PrefetchHint{
+					Key: buffer.AliasString(key), Partition: partition, NeedsValues: needsMarker,
+					IsChange: kind != protocol.RequestRead,
+				})
+			}
 		}
+		s.store.Prefetch(hints)
+		clear(hints)
 	}
-	s.store.Prefetch(hints)
-	clear(hints)
 }
 
 // run implements task.
