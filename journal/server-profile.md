@@ -54,6 +54,13 @@ The message benchmarks had sent no reservations. They now do, so their cost per 
 
 ## Small changes
 
+| Change | Gain by itself |
+|---|---|
+| The cache of boot codes is indexed by the boot instead of the slot. Each partition has other servers in its slots, so nearly every holder had missed the cache. | Encoding a state took 254, 249 and 228 ns instead of 835, 844 and 756 with 14 servers. With 600, it took 447, 436 and 363 instead of 891, 865 and 868. These are alternating runs of `BenchmarkAppendKeyState` on a busy machine. The profile bounds the gain at 2% of a server. |
+| `Server.Prefetch` takes a long batch in parts, instead of growing its array on the heap. | It removes one allocation per full batch. That was 0.2% of the profile, which is too little to time. |
+
+The message benchmarks hide the first cost, because they give all partitions the same holders. Neither change was timed in a cluster.
+
 These were not built, because the profile bounds their gain:
 
 | Design | Bound | Drawback |
