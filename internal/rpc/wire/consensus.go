@@ -56,8 +56,12 @@ func (r *Reader) readReservation() protocol.Reservation {
 	return reserved
 }
 
-func (r *Reader) readConsensus() *protocol.Consensus {
-	c, flags := new(protocol.Consensus), r.ReadEnum("consensus_flags", consensusAllFlags)
+func (r *Reader) readConsensus() *protocol.Consensus { return r.readSimilarConsensus(nil) }
+
+// readSimilarConsensus returns previous, which may be nil, if that has the decoded value.
+func (r *Reader) readSimilarConsensus(previous *protocol.Consensus) *protocol.Consensus {
+	var c protocol.Consensus
+	flags := r.ReadEnum("consensus_flags", consensusAllFlags)
 	if flags&consensusHasPromise != 0 {
 		c.Promise = protocol.Ballot{Round: r.ReadDataTimestamp(), Nonce: r.ReadUint64()}
 	}
@@ -91,7 +95,10 @@ func (r *Reader) readConsensus() *protocol.Consensus {
 			r.Fail("consensus has write_watermark=0")
 		}
 	}
-	return c
+	if previous != nil && *previous == c {
+		return previous
+	}
+	return new(c)
 }
 
 // appendWatermarksField appends watermarks as an optional field.

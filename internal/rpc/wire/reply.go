@@ -74,7 +74,8 @@ func AppendReply(buffer []byte, reply *protocol.Reply) []byte {
 }
 
 // DecodeReply overwrites reply and reuses the capacity of its slices. Only the Data of its fragments
-// aliases payload. It allocates only for a marker, register values and an assignment.
+// aliases payload. It allocates only for a marker, register values, an assignment, and a Consensus that differs from the
+// previous one of reply. Replies can thus share a Consensus, so the caller must not modify it.
 func DecodeReply(payload []byte, reply *protocol.Reply) error {
 	return DecodeSimilarReply(payload, reply, &noState)
 }
@@ -84,7 +85,7 @@ func DecodeReply(payload []byte, reply *protocol.Reply) error {
 func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protocol.State) error {
 	var r Reader
 	r.beginMessage(payload, MessageReply)
-	inventory, fragments := reply.Inventory[:0], reply.Fragments[:0]
+	inventory, fragments, consensus := reply.Inventory[:0], reply.Fragments[:0], reply.Consensus
 	*reply = protocol.Reply{}
 	reply.Inventory, reply.Fragments = inventory, fragments
 	reply.Status = r.ReadStatus()
@@ -123,7 +124,7 @@ func DecodeSimilarReply(payload []byte, reply *protocol.Reply, previous *protoco
 		reply.Digest = protocol.Digest{Key: protocol.DigestKey{r.ReadUint64(), r.ReadUint64()}, Sum: r.ReadUint64()}
 	}
 	if r.takeField(replyConsensus) {
-		reply.Consensus, reply.CreateWatermark, reply.UnfinishedAge = r.readConsensus(), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
+		reply.Consensus, reply.CreateWatermark, reply.UnfinishedAge = r.readSimilarConsensus(consensus), protocol.NewDataTimestamp(r.ReadUvarint()), time.Duration(r.ReadUvarint())
 	}
 	reply.MarkerWatermark = r.readTimestampField(replyMarkerWatermark)
 	reply.IsReservationExpired = r.takeField(replyIsReservationExpired)

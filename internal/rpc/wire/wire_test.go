@@ -195,10 +195,24 @@ func TestSimilarReplyDecodesLikeAnyOther(t *testing.T) {
 			var expected, actual protocol.Reply
 			payload := AppendReply(nil, &sample)
 			require.NoError(t, DecodeReply(payload, &expected))
+			actual.Consensus = previous.Consensus
 			require.NoError(t, DecodeSimilarReply(payload, &actual, &previous.State))
 			require.Equal(t, expected, actual)
 		}
 	}
+}
+
+func TestRepliesShareOnlyAnEqualConsensus(t *testing.T) {
+	var reply protocol.Reply
+	decodeConsensus := func(nonce uint64) *protocol.Consensus {
+		sent := protocol.Reply{Consensus: &protocol.Consensus{Promise: protocol.Ballot{Nonce: nonce}}}
+		require.NoError(t, DecodeReply(AppendReply(nil, &sent), &reply))
+		return reply.Consensus
+	}
+	first := decodeConsensus(1)
+	require.Same(t, first, decodeConsensus(1))
+	require.EqualValues(t, 2, decodeConsensus(2).Promise.Nonce)
+	require.EqualValues(t, 1, first.Promise.Nonce)
 }
 
 // TestEveryMarkerFieldPreventsReuse fails for a new field that readMarker does not compare.
