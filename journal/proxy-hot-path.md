@@ -167,3 +167,52 @@ Afterwards a tag update stopped copying the cached bytes, which was 1.3 to 1.9% 
 What remains of a proxy on `tiles`: 17% in the response's one `sendmsg`, of which half is the client's receive path on loopback; 4% in one `recvfrom` and the poller;
 about 40% in RPC and the protocol; 6% in the scheduler; 5% in the cache; 5% in parsing and authentication. Entering a system call and finding its descriptor is a
 tenth of its cost, which bounds the gain of io_uring at about 2%. The remaining garbage is mostly the Reed-Solomon library's matrix, decoded markers, metadata strings and keys.
+
+## After the reservation round
+
+`tiles` with 1,024 clients cost the proxies 155 CPU-µs per operation on 32 vCPUs (AMD EPYC), and about 100 on 6 vCPUs of an Intel Xeon.
+
+**Wrong guess: many cores add lock contention, spinning or collections.** The profiles of the two machines have nearly the same shares, so everything is slower
+by about the same factor. Cache misses and shared hardware threads are the likely cause, which was not measured.
+
+| Share of a proxy's profile | 6 vCPUs | 32 vCPUs, with the first three switches below |
+|---|---|---|
+| Socket calls, `ppoll` and `ioctl` | 26% | 31% |
+| Of those, writes to clients | 14% | 18% |
+| Delivering replies, with the state machines and probes | 29% | 27% |
+| Scheduler | 3.6% | 7.1% |
+| Locking mutexes, nearly all without contention | 1.5% | 2.2% |
+| Copies | 4.3% | 4.0% |
+| MD5 | 3.8% | 2.3% |
+| Allocation | 1.9% | 1.9% |
+
+The first cluster on a new virtual machine spent another 6% on first touches of its heap, and reached only 54,500 operations/s. Such a run is not comparable.
+
+Switches removed one suspect after the other on the 32 vCPUs, in two runs of 6 s each. Each row includes those above it.
+
+| Change | Thousand operations/s | Proxy CPU-µs |
+|---|---|---|
+| None | 54.5 (first cluster), 71.7 | 189, 156 |
+| Uploads up to 128 KiB never leave the lane of reads | 65.2 (second cluster), 71.9 | 163, 155 |
+| Raw `ioctl` calls | 72.7, 70.9 | 152, 156 |
+| Reno instead of BBR for the clients' sockets (not kept) | 71.6, 71.2 | 156, 157 |
+| No probe of the client (unsafe) | 76.0, 72.6 | 140, 145 |
+
+The probe thus costs 9% of a proxy. Half of that is its two segments, which its guarantee needs.
+
+A count of the replies by round showed that the reservation had defeated the holding of replies. Only a third of the commit replies of a tag update were held, instead of 12 in 14.
+The timer that polls the probe released them, and made the operation count as having slow servers. These changes followed. Each ran side by side with its predecessor on the
+6 vCPUs, for 13 s in each of the two positions. This method resolves about 2%, so **none of them has a proven gain in CPU time by itself.**
+
+| Change | Proxy CPU-µs without, with |
+|---|---|
+| The probe's timer leaves commit replies held | 101.4, 100.5; 99.4, 99.1 |
+| Under load, the last four replies to a reservation wait for that timer instead of polling the probe | 98.4, 96.1; 91.6, 91.9 |
+| Successive replies share an equal `Consensus`. Garbage per operation fell from 2,500 bytes to 1,350, including the growth of the pools | 105.9, 107.4; 82.4, 81.4 |
+| A poll is one raw `ioctl`, and checks for a FIN only once the probe is acknowledged | 91.8, 91.2; 80.4, 78.1 |
+| Replies to lands wait for all 14, and the `Cluster`'s constant fields have their own cache lines | 83.2, 81.8; 121.9, 122.9 |
+| All of them, and the next one | 110.5, 110.0; 113.6, 113.2 |
+
+**False saturation.** On loopback, 8 to 13 of about 45,000 uploads found more than 64 KiB unsent on a connection, up to 6 of them in a row. Each such upload moved all those above 8 KiB
+to the unbatched lane for 5 s. A proxy that was forced into that state took 112.5 CPU-µs, beside 102.7 for one that never entered it (one run). A backlog is now ignored
+if fewer than 1 in 64 of the uploads of the last quarter second found one. Requiring several in a row was not built, because on a slow link each further upload delays the reads.
