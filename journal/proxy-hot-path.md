@@ -214,5 +214,21 @@ The timer that polls the probe released them, and made the operation count as ha
 | All of them, and the next one | 110.5, 110.0; 113.6, 113.2 |
 
 **False saturation.** On loopback, 8 to 13 of about 45,000 uploads found more than 64 KiB unsent on a connection, up to 6 of them in a row. Each such upload moved all those above 8 KiB
-to the unbatched lane for 5 s. A proxy that was forced into that state took 112.5 CPU-µs, beside 102.7 for one that never entered it (one run). A backlog is now ignored
+to the unbatched lane for 5 s. A proxy that was forced into that state took 112.5 CPU-µs, beside 102.7 for one that never entered it (one run). The last change ignored a backlog
 if fewer than 1 in 64 of the uploads of the last quarter second found one. Requiring several in a row was not built, because on a slow link each further upload delays the reads.
+
+**Result.** All changes together ran against 8bbb121 on the 32 vCPUs, for 6 s each time. The host withheld processor time in all but the last pair of whole clusters.
+
+| | 8bbb121 | With all changes |
+|---|---|---|
+| Alternating clusters, thousand operations/s | 50.6, 61.9, 69.1 | 57.5, 70.3, 69.0 |
+| Their proxy CPU-µs | 171, 165, 157 | 163, 151, 154 |
+| Their proxies' peak resident MiB | 987, 1,002, 1,104 | 784, 877, 860 |
+| Side by side, proxy CPU-µs, in alternating positions | 253.2, 172.5, 182.8, 168.8 | 260.8, 167.0, 183.9, 163.1 |
+| Bytes allocated per operation there | 5,027, 3,208, 4,582, 3,412 | 4,686, 1,955, 3,080, 2,195 |
+
+The position of a proxy mattered more than its build, and the mean difference in CPU time is below 1%. **Only the shared `Consensus` was kept,** for its garbage.
+The commit "proxy: remove the changes without a measured gain" removed the others, so its parent has them. On the 6 vCPUs, all changes together also lowered a proxy's
+CPU-µs with one client (556 and 555 to 536 and 499) and at 2,000 operations/s (539 and 499 to 496 and 473). That was not repeated on an idle machine.
+
+A large gain needs fewer messages or no probe, since no single cost of the proxy's own code is large.

@@ -33,8 +33,6 @@ type Cluster struct {
 	learned []atomic.Pointer[protocol.Assignment]
 	// lastExpiredDeadline is set by expireDeadlines.
 	lastExpiredDeadline atomic.Int64
-	// The padding separates the fields above, which every message reads, from those that replies change.
-	_ [prefetch.LineBytes]byte
 
 	latencies [trafficClassCount]latencyEstimate
 	// readLatency covers classRead and classFetch together.

@@ -12,10 +12,6 @@ import (
 // memory to its processor. So short replies wait in the Run until enough have come for the Operation
 // to make progress. To the Operation that is a network delay. journal/proxy-hot-path.md has the gain.
 
-// Replies wait for a wake that is due within 1/wakeDelayDivisor of the time that the Operation has taken. That excludes
-// an idle cluster, where a reply would find the probe answered well before the wake.
-const wakeDelayDivisor = 16
-
 // replyHold says which of Run.heldReplies are in use.
 type replyHold struct {
 	slots protocol.SlotSet
@@ -55,9 +51,6 @@ func (r *Run) setReplyQuota(e *event) {
 	switch {
 	case e.lastKind == protocol.RequestRead && e.callCount >= protocol.VoteQuorum && r.contacted.Count() == e.callCount:
 		r.hold.quota = protocol.VoteQuorum - 1
-	case e.lastKind == protocol.RequestLand && e.callCount == protocol.SlotCount && r.permit == nil && !r.hasSlowSlots:
-		// Without handoffs, which follow an error or the hedge timer, a write needs all its fragments to land.
-		r.isCommitting, r.hold = false, replyHold{quota: protocol.SlotCount - 1}
 	case e.lastKind != protocol.RequestRead && e.callCount >= protocol.SlotCount:
 		r.isCommitting = e.lastKind == protocol.RequestCommit
 		r.hold = replyHold{quota: protocol.CommitQuorum - 1, isCommit: r.isCommitting, tag: e.lastTag}
@@ -65,16 +58,7 @@ func (r *Run) setReplyQuota(e *event) {
 		// The confirm waits for the last reply. The caller and this event hold the other two references.
 		unansweredCount := r.references - 2 - r.hold.slots.Count()
 		r.hold.quota, r.hold.isCommit = int16(unansweredCount-1), false
-	case e.callCount == 0 && !r.isCommitting && r.hold.quota == 0 && r.isWakeImminent():
-		// Each reply beyond the quorum of a reservation would poll the probe of the client, as the wake does.
-		r.hold.quota = protocol.MaxUnavailableSlots
 	}
-}
-
-// isWakeImminent reports whether a wait for the pending wake would add little to the duration of the Operation.
-func (r *Run) isWakeImminent() bool {
-	s := &r.schedule
-	return s.wake != 0 && (s.wake-r.now)*wakeDelayDivisor <= r.now-s.start
 }
 
 // holdReply reports whether it kept the reply for releaseHeldReplies.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +14,7 @@ import (
 
 func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
 	for kind, quorum := range map[protocol.RequestKind]protocol.Slot{
-		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestReserve: protocol.CommitQuorum,
+		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestLand: protocol.CommitQuorum,
 	} {
 		f := newFixture(t, 0)
 		f.startOperation(kind, protocol.SlotCount, int(quorum), protocol.SlotCount)
@@ -101,55 +100,4 @@ func TestRepliesOfAnEarlierStepDoNotCountTowardTheCommitQuorum(t *testing.T) {
 	f.deliverReplies(protocol.CommitQuorum-1, protocol.CommitQuorum)
 	<-f.executed
 	f.requireOutcomes(slices.Insert(listReplies(protocol.CommitQuorum), protocol.CommitQuorum-1, listReplies(earlierCount)...)...)
-}
-
-func TestLandRepliesWaitForTheLastUnlessASlotIsSlow(t *testing.T) {
-	for hasSlowSlots, releaseCount := range map[bool]protocol.Slot{false: protocol.SlotCount, true: protocol.CommitQuorum} {
-		f := newFixture(t, 0)
-		f.run.hasSlowSlots = hasSlowSlots
-		f.startOperation(protocol.RequestLand, protocol.SlotCount, int(releaseCount), protocol.SlotCount)
-		f.deliverReplies(0, releaseCount-1)
-		f.requireOutcomes()
-		f.deliverReplies(releaseCount-1, releaseCount)
-		f.requireOutcomes(listReplies(releaseCount)...)
-		<-f.executed
-	}
-}
-
-// fireWake runs the timer for a wake that is due.
-func (f *fixture) fireWake() {
-	f.run.mutex.Lock()
-	f.run.schedule.wake = getUptime()
-	f.run.mutex.Unlock()
-	f.run.handleTimer()
-}
-
-func TestWakeDuringACommitKeepsRepliesHeld(t *testing.T) {
-	f := newFixture(t, 0)
-	f.startOperation(protocol.RequestCommit, protocol.SlotCount, protocol.CommitQuorum, protocol.SlotCount)
-	f.deliverReplies(0, 2)
-	f.fireWake()
-	f.deliverReplies(2, protocol.CommitQuorum-1)
-	wake := []outcome{{kind: "timer"}}
-	f.requireOutcomes(wake...)
-	f.deliverReplies(protocol.CommitQuorum-1, protocol.SlotCount-1)
-	<-f.executed
-	f.requireOutcomes(slices.Concat(wake, listReplies(protocol.CommitQuorum))...)
-}
-
-func TestRepliesBeyondAReservationQuorumWaitOnlyForAnImminentWake(t *testing.T) {
-	const wakeDelay = time.Minute
-	for elapsed, expectedCount := range map[time.Duration]protocol.Slot{0: protocol.SlotCount, wakeDelayDivisor * wakeDelay: protocol.CommitQuorum} {
-		f := newFixture(t, 0)
-		f.startOperation(protocol.RequestReserve, protocol.SlotCount, protocol.SlotCount, protocol.SlotCount+1)
-		f.run.mutex.Lock()
-		f.run.schedule.start -= elapsed
-		f.run.WakeAfter(wakeDelay)
-		f.run.mutex.Unlock()
-		f.deliverReplies(0, protocol.SlotCount)
-		f.requireOutcomes(listReplies(expectedCount)...)
-		f.fireWake()
-		f.requireOutcomes(append(listReplies(protocol.SlotCount), outcome{kind: "timer"})...)
-		<-f.executed
-	}
 }

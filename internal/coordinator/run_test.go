@@ -37,7 +37,7 @@ type recordingOperation struct {
 
 func (o *recordingOperation) Start() {
 	for slot := range protocol.Slot(o.slotCount) {
-		if !o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key", Consensus: new(protocol.Consensus)}) {
+		if !o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key"}) {
 			o.HandleError(slot, 0)
 		}
 	}

@@ -33,12 +33,7 @@ type schedule struct {
 }
 
 func (s *schedule) getNextEvent() time.Duration {
-	return min(s.getNextTimeout(), cmp.Or(s.wake, s.deadline))
-}
-
-// getNextTimeout returns the time of the next event that means that a server is late. A wake does not.
-func (s *schedule) getNextTimeout() time.Duration {
-	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.landingEnd, s.deadline))
+	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline), cmp.Or(s.landingEnd, s.deadline))
 }
 
 // WakeAfter implements quorum.Sender.
@@ -127,13 +122,9 @@ func (r *Run) handleTimer() {
 		}
 	}
 	if due := s.getNextEvent(); r.now >= due {
-		isServerLate := r.now >= s.getNextTimeout()
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
-		r.hasSlowSlots = r.hasSlowSlots || isServerLate
-		// A wake during a commit is left over from the probe of the client, which an earlier event has found answered.
-		if isServerLate || !r.isCommitting {
-			r.releaseHeldReplies()
-		}
+		r.hasSlowSlots = true
+		r.releaseHeldReplies()
 	}
 	switch {
 	case r.operation == nil:

@@ -30,30 +30,3 @@ func TestUploadsLeaveTheLaneOfReadsWhileItHasABacklog(t *testing.T) {
 		require.Equal(t, rpc.LaneInteractive, p.chooseLane(size))
 	})
 }
-
-func TestRareBacklogsAmongManyUploadsDoNotChangeTheLane(t *testing.T) {
-	const size, toleratedCount = 100_000, 3
-	for name, test := range map[string]struct {
-		delay                  time.Duration
-		expectedToleratedCount int
-	}{
-		"next window":  {sampleWindow, toleratedCount},
-		"later window": {2 * sampleWindow, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				var p lanePolicy
-				for range toleratedCount * samplesPerBacklog {
-					p.observeUpload(rpc.LaneInteractive, fixedBacklog(0))
-				}
-				time.Sleep(test.delay)
-				for range test.expectedToleratedCount {
-					p.observeUpload(rpc.LaneInteractive, fixedBacklog(maxUnsentBytes+1))
-				}
-				require.Equal(t, rpc.LaneInteractive, p.chooseLane(size))
-				p.observeUpload(rpc.LaneInteractive, fixedBacklog(maxUnsentBytes+1))
-				require.Equal(t, rpc.LaneBulk, p.chooseLane(size))
-			})
-		})
-	}
-}

@@ -60,12 +60,11 @@ func (e *Exchange) CanProbe() bool {
 // writes only to a nearly empty send buffer. It requires CanProbe, and the handler must not read the request body afterwards.
 func (e *Exchange) PollProbe() {
 	w := e.worker
-	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe {
+	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsCanceled() {
 		return
 	} else if w.probeTime == 0 {
 		e.sendProbe()
-	} else if w.socket.writtenBytes-int64(count) > w.probeOffset && !e.IsCanceled() {
-		// The check for a FIN or a reset must follow the count, because a half-closed socket acknowledges the probe.
+	} else if w.socket.writtenBytes-int64(count) > w.probeOffset {
 		// After an odd number of earlier segments, the acknowledgement of the last one is delayed.
 		// The proof is dated at the probe, because a closed socket still acknowledges what it had received before.
 		w.proofTime, w.probeTime = w.probeTime, 0

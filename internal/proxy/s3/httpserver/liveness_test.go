@@ -39,21 +39,3 @@ func TestProbeAfterAnInterimResponseNeedsNoDelayedAcknowledgement(t *testing.T) 
 	e.PollProbe()
 	require.True(t, e.WasConnectedWithin(startTime))
 }
-
-// halfClosedTransport acknowledges everything, although its peer has sent a FIN.
-type halfClosedTransport struct{ unacknowledgedTransport }
-
-func (*halfClosedTransport) CountUnacknowledged() (int, error) { return 0, nil }
-func (*halfClosedTransport) IsClosedByPeer() bool              { return true }
-
-func TestAcknowledgedProbeIsNoProofAfterAFIN(t *testing.T) {
-	transport := new(halfClosedTransport)
-	w := &worker{connection: &connection{server: new(Server)}, isHTTP11: true}
-	w.socket.transport = transport
-	e, startTime := &Exchange{worker: w}, new(time.Duration)
-	require.False(t, e.WasConnectedWithin(startTime))
-	e.PollProbe()
-	require.Equal(t, probeSegmentCount, transport.byteCount)
-	e.PollProbe()
-	require.False(t, e.WasConnectedWithin(startTime))
-}

@@ -88,7 +88,7 @@ func (s *Socket[T]) WritePair(first, second []byte, timeout time.Duration) (int,
 
 // CountUnacknowledged returns the number of written bytes that the peer has yet to acknowledge.
 func (s *Socket[T]) CountUnacknowledged() (int, error) {
-	return rawsocket.CountUnacknowledged(uintptr(s.descriptor))
+	return unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ)
 }
 
 // GetSendIdleTime returns the time since the last transmission of data or, before the first, since the kernel established
