@@ -11,6 +11,7 @@ import (
 
 	"ecstore/internal/tools/clusterfile"
 	"ecstore/internal/tools/devcluster"
+	"ecstore/internal/tools/harddisk"
 )
 
 // Above maxOneDiskNodes, a process for each disk would spend most of a machine on wake-ups.
@@ -22,6 +23,7 @@ const (
 func newDevCommand() *cobra.Command {
 	config := devcluster.DefaultConfig
 	var proxyCacheSize byteSize
+	var emulatesHardDisks bool
 	command := &cobra.Command{Use: "dev", Short: "Run a complete cluster on loopback", Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !command.Flags().Changed("disks-per-host") && config.NodeCount > maxOneDiskNodes {
@@ -32,6 +34,9 @@ func newDevCommand() *cobra.Command {
 		}
 		if command.Flags().Changed("proxy-cache-size") {
 			config.ProxyFlags = append(config.ProxyFlags, "--cache-size", strconv.FormatInt(int64(proxyCacheSize), 10))
+		}
+		if emulatesHardDisks {
+			config.StorageFlags = append(config.StorageFlags, "--"+harddisk.Flag)
 		}
 		return devcluster.Run(command.Context(), config, command.ErrOrStderr(), func(cluster *clusterfile.Cluster) {
 			printDevInstructions(command.OutOrStdout(), config.Directory, cluster)
@@ -49,6 +54,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.BasePort, "base-port", config.BasePort, "port of the first proxy; the cluster uses 100 + 2 per node from there")
 	flags.Var(&proxyCacheSize, "proxy-cache-size", "--cache-size of each proxy")
 	command.Flag("proxy-cache-size").DefValue = ""
+	flags.BoolVar(&emulatesHardDisks, "hard-disks", false, "emulate a hard disk without a page cache for each storage server")
 	flags.StringArrayVar(&config.StorageFlags, "storage-flag", nil, "extra argument for each storage server, such as --storage-flag=--log-level=debug")
 	flags.StringArrayVar(&config.ProxyFlags, "proxy-flag", nil, "extra argument for each proxy")
 	flags.StringToStringVar(&config.StorageEnvironment, "storage-env", nil, "NAME=VALUE to set for each storage server, such as GOMAXPROCS=2")

@@ -7,11 +7,13 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/heap"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/tools/harddisk"
 )
 
 // storageOverhead is the Go heap that a storage server may use beyond its cache. With the default cache, 512 MiB
@@ -34,6 +36,7 @@ type storageFlags struct {
 	commitInterval         time.Duration
 	maxKeyCount            int64
 	usesLoopbackTLS        bool
+	emulatesHardDisk       bool
 }
 
 func newStorageCommand() *cobra.Command {
@@ -52,6 +55,7 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
 	command.Flags().BoolVar(&f.usesLoopbackTLS, "loopback-tls", false, "use TLS on a loopback address too, to measure its cost on one machine")
+	command.Flags().BoolVar(&f.emulatesHardDisk, harddisk.Flag, false, "give the data directory the timing of a hard disk without a page cache, for benchmarks")
 	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
 }
 
@@ -83,6 +87,11 @@ func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.H
 		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
 		MinCommitInterval: f.commitInterval, MaxKeyCount: f.getMaxKeyCount(heap.GetMemoryBytes(), diskCount), Logger: p.logger,
 		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
+	}
+	if f.emulatesHardDisk {
+		disk := new(harddisk.Disk)
+		options.FS = disk.Wrap(vfs.Default, options.Directory)
+		p.metrics.MustRegister(disk)
 	}
 	return (&storageServer{process: p, options: options, host: host, usesLoopbackTLS: f.usesLoopbackTLS}).serveBoots(ctx)
 }

@@ -51,6 +51,12 @@ func GetStorageStatus(ctx context.Context, address string) (*StorageStatus, erro
 	return status, nil
 }
 
+// GetMetrics returns the text of /metrics.
+func GetMetrics(ctx context.Context, address string) (string, error) {
+	_, body, err := fetchPath(ctx, address, "/metrics")
+	return string(body), err
+}
+
 func fetchPath(ctx context.Context, address, path string) (http.Header, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 	if err != nil {

@@ -229,6 +229,7 @@ func (r *runner) measureLoad(ctx context.Context, rate float64, duration time.Du
 func (r *runner) runLoadPhase(ctx context.Context, rate float64, duration time.Duration) {
 	monitor := usage.StartMonitor(r.listProcesses)
 	countSentBytes := usage.StartTrafficCounter(r.config.Cluster.Processes)
+	countDiskAccesses := usage.StartDiskCounter(ctx, r.config.Cluster.Processes)
 	firstIndex, ownCPUTime := r.log.Len(), usage.GetOwnCPUTime()
 	r.bodyBytes.Store(0)
 	phase := report.Phase{Start: r.log.Now(), Duration: duration, Timeout: r.config.Timeout, TimelineInterval: r.config.TimelineInterval,
@@ -244,7 +245,7 @@ func (r *runner) runLoadPhase(ctx context.Context, rate float64, duration time.D
 	phase.End, phase.GeneratorCPUTime = r.log.Now(), usage.GetOwnCPUTime()-ownCPUTime
 	phase.Roles, phase.BodyBytes = monitor.Stop(), r.bodyBytes.Load()
 	if r.config.Cluster.System == client.SystemECStore {
-		phase.StorageSentBytes = countSentBytes()
+		phase.StorageSentBytes, phase.EmulatedDisks = countSentBytes(), countDiskAccesses()
 	}
 	if r.injector != nil {
 		fmt.Fprintln(&r.progress, "recovery")

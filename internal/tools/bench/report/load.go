@@ -20,6 +20,7 @@ type Phase struct {
 	StorageSentBytes          uint64
 	GeneratorCPUTime          time.Duration
 	Roles                     map[string]usage.Role
+	EmulatedDisks             *usage.EmulatedDisks
 	Faults                    *faults.Summary
 }
 
@@ -49,6 +50,7 @@ type Load struct {
 	ScheduleLateness Percentiles          `json:"schedule_lateness_ms"`
 	BackendRequests  BackendRequests      `json:"backend_requests_per_read"`
 	Roles            map[string]RoleUsage `json:"roles"`
+	EmulatedDisks    *usage.EmulatedDisks `json:"emulated_disks,omitempty"`
 	// CPU times are per answer.
 	ClusterCPUMicroseconds   float64         `json:"cluster_cpu_us_per_operation"`
 	GeneratorCPUMicroseconds float64         `json:"generator_cpu_us_per_operation"`
@@ -109,7 +111,7 @@ func (p *Phase) getLoadSeconds(operations iter.Seq[*history.Operation]) float64 
 // SummarizeLoad computes the statistics of the operations of one phase.
 func SummarizeLoad(phase Phase, operations iter.Seq[*history.Operation]) *Load {
 	load := &Load{OfferedRate: phase.OfferedRate, ClientCount: phase.ClientCount, StartSeconds: phase.Start.Seconds(),
-		Seconds: (phase.End - phase.Start).Seconds(), Timeline: buildTimeline(&phase, operations), Faults: phase.Faults}
+		Seconds: (phase.End - phase.Start).Seconds(), Timeline: buildTimeline(&phase, operations), EmulatedDisks: phase.EmulatedDisks, Faults: phase.Faults}
 	load.Operations = summarizeKinds(&phase, operations)
 	var lateness, refusalLatency histogram
 	for operation := range operations {

@@ -91,6 +91,11 @@ func (l *Load) writeCosts(table io.Writer) {
 	if l.StorageBytesPerBodyByte > 0 {
 		fmt.Fprintf(table, "Bytes sent by storage servers per body byte: %.2f\n", l.StorageBytesPerBodyByte)
 	}
+	if disks, count := l.EmulatedDisks, float64(max(l.AnswerCount, 1)); disks != nil {
+		fmt.Fprintf(table, "Emulated disks: %.0f%% busy; per operation %.2f read seeks, %.2f write seeks, %.1f ms, %.0f bytes read, %.0f bytes written\n",
+			100*disks.BusyDuration.Seconds()/l.Seconds/float64(disks.DiskCount), float64(disks.ReadSeekCount)/count, float64(disks.WriteSeekCount)/count,
+			1000*disks.BusyDuration.Seconds()/count, float64(disks.ReadBytes)/count, float64(disks.WrittenBytes)/count)
+	}
 	if len(l.Roles) > 0 {
 		fmt.Fprintf(table, "Cluster: %.0f CPU-µs per operation\n", l.ClusterCPUMicroseconds)
 	}
