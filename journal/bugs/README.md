@@ -92,6 +92,7 @@ Older files use [older terms](../README.md).
 - [CreateBucket uses up its probes beside deletions](create-bucket-exhausts-probes.md)
 - [DeleteObjects of an unreachable client blocked listings](delete-objects-waits-for-each-probe.md)
 - [The probe of a distant client starves its conditional change (open)](probe-starves-a-conditional-change.md)
+- [rclone did not repeat an upload after a crash that followed a probe](probe-leaves-a-partial-status-line.md)
 - [A recent proof hid the departure of a client](recent-proof-hides-a-departure.md)
 - [A retransmitted request undid a later write](retransmitted-request.md)
 - [An unreachable client held memory that the others needed](unreachable-client-holds-memory.md)

@@ -176,6 +176,9 @@ func (s *Server) dispatch(r *request) error {
 		return err
 	}
 	if r.isWrite() {
+		if r.needsInterimProbes() {
+			r.UseInterimProbes()
+		}
 		if err := s.parseWriteCondition(r); err != nil {
 			return err
 		}

@@ -47,6 +47,9 @@ type Exchange struct {
 	// sentVersion is the argument of RecordVersion, and isStatusPromised is set by PromiseStatusOK.
 	sentVersion      [16]byte
 	isStatusPromised bool
+	// usesInterimProbes is set by UseInterimProbes, and interimProbeCount counts such probes.
+	usesInterimProbes bool
+	interimProbeCount uint8
 }
 
 // IsCanceled reports whether the client has closed or reset the connection. TCP does not tell that

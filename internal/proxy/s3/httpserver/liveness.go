@@ -13,8 +13,9 @@ import (
 
 const (
 	// statusLinePrefix starts every response, so its bytes can be sent before the status is known.
-	statusLinePrefix = "HTTP/1.1 "
-	interimResponse  = statusLinePrefix + "100 Continue\r\n\r\n"
+	statusLinePrefix  = "HTTP/1.1 "
+	interimStatusLine = statusLinePrefix + "100 Continue\r\n"
+	interimResponse   = interimStatusLine + "\r\n"
 	// promisedPrefix starts a response after PromiseStatusOK. Any number of spaces can follow it in the reason phrase.
 	promisedPrefix = statusLinePrefix + "200 "
 	// maxPromisedPrefixLength has room for 1,200 probes, and keeps the head within the 4 KiB that nginx accepts by default.
@@ -23,9 +24,16 @@ const (
 	maxBytesBeforeProbe = 512
 	// probeSegmentCount segments get an acknowledgement at once. That of a single one is delayed by 40 ms or more.
 	probeSegmentCount = 2
+	// maxInterimProbeCount leaves one of the five interim responses that older Go clients accept for an Expect header.
+	maxInterimProbeCount = 4
 )
 
-var errStatusPromised = errors.New("the probes of the client have already sent the status 200")
+var (
+	promisedPrefixBytes = []byte(promisedPrefix)
+	// interimProbeSegments divides interimResponse at the end of a line, where a client takes the end of the stream for a lost connection.
+	interimProbeSegments = [probeSegmentCount][]byte{[]byte(interimStatusLine), []byte("\r\n")}
+	errStatusPromised    = errors.New("the probes of the client have already sent the status 200")
+)
 
 // WasConnectedWithin reports whether the client has answered a probe that was sent at the uptime *startTime or later.
 // It first replaces a *startTime of 0 by the present uptime.
@@ -47,24 +55,29 @@ func (e *Exchange) GetReceivedVersion() [16]byte { return e.worker.receivedVersi
 // have, a response with another status aborts the connection.
 func (e *Exchange) PromiseStatusOK() { e.isStatusPromised = true }
 
+// UseInterimProbes makes each probe a whole 100 Continue, so that a crash of the server leaves no partial status line. The
+// peer must accept an unsolicited interim response. It has no effect with HTTP/1.0, and must precede the first probe.
+func (e *Exchange) UseInterimProbes() { e.usesInterimProbes = e.worker.isHTTP11 }
+
 // CanProbe reports whether the response has bytes left for PollProbe, or needs none because a probe is outstanding.
 func (e *Exchange) CanProbe() bool {
 	maxLength := len(statusLinePrefix)
 	if e.isStatusPromised {
 		maxLength = maxPromisedPrefixLength
 	}
-	return e.Status != 0 || e.worker.probeTime != 0 || e.worker.sentPrefixLength+probeSegmentCount <= maxLength
+	hasBytes := e.worker.sentPrefixLength+probeSegmentCount <= maxLength && e.interimProbeCount < maxInterimProbeCount
+	return e.Status != 0 || e.worker.probeTime != 0 || hasBytes
 }
 
 // PollProbe records the answer to the outstanding probe, or sends one if there is none. It does not block, because it
 // writes only to a nearly empty send buffer. It requires CanProbe, and the handler must not read the request body afterwards.
 func (e *Exchange) PollProbe() {
 	w := e.worker
-	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe || e.IsCanceled() {
+	if count, err := w.socket.transport.CountUnacknowledged(); err != nil || count > maxBytesBeforeProbe {
 		return
 	} else if w.probeTime == 0 {
 		e.sendProbe()
-	} else if w.socket.writtenBytes-int64(count) > w.probeOffset {
+	} else if w.socket.writtenBytes-int64(count) > w.probeOffset && !e.IsCanceled() {
 		// After an odd number of earlier segments, the acknowledgement of the last one is delayed.
 		// The proof is dated at the probe, because a closed socket still acknowledges what it had received before.
 		w.proofTime, w.probeTime = w.probeTime, 0
@@ -77,23 +90,29 @@ func (e *Exchange) sendProbe() {
 	if w.body.isConsumed() {
 		w.body.Read(nil) // It sends the interim response of an empty body.
 	}
-	for range probeSegmentCount {
-		if !e.sendProbeSegment() {
+	for segmentIndex := range probeSegmentCount {
+		if !e.sendProbeSegment(segmentIndex) {
 			return
 		}
+	}
+	if e.usesInterimProbes {
+		e.interimProbeCount++
 	}
 	w.probeTime = now
 }
 
-func (e *Exchange) sendProbeSegment() bool {
+func (e *Exchange) sendProbeSegment(segmentIndex int) bool {
 	w := e.worker
 	if e.Status != 0 {
 		e.SendChunk(e.Status, []byte(" "))
 		return e.IsSendingChunks()
 	}
-	next := promisedPrefix[min(w.sentPrefixLength, len(promisedPrefix)-1)]
+	if e.usesInterimProbes {
+		return w.writeBody(interimProbeSegments[segmentIndex]) == nil
+	}
+	offset := min(w.sentPrefixLength, len(promisedPrefix)-1)
 	w.sentPrefixLength++
-	return w.writeBody([]byte{next}) == nil
+	return w.writeBody(promisedPrefixBytes[offset:offset+1]) == nil
 }
 
 // appendStatusLine appends the part of the status line that the probes have not sent.
@@ -114,6 +133,6 @@ func (w *worker) appendStatusLine(head []byte, status int) ([]byte, error) {
 func (e *Exchange) SendInterim() (isSent bool) {
 	w := e.worker
 	unsent := interimResponse[w.sentPrefixLength:]
-	w.sentPrefixLength = 0
+	w.sentPrefixLength, e.interimProbeCount = 0, 0
 	return w.writeBody([]byte(unsent)) == nil
 }

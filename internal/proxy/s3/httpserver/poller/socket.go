@@ -88,7 +88,12 @@ func (s *Socket[T]) WritePair(first, second []byte, timeout time.Duration) (int,
 
 // CountUnacknowledged returns the number of written bytes that the peer has yet to acknowledge.
 func (s *Socket[T]) CountUnacknowledged() (int, error) {
-	return unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ)
+	var count int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&count)))
+	if errno != 0 {
+		return 0, os.NewSyscallError("ioctl", errno)
+	}
+	return int(count), nil
 }
 
 // GetSendIdleTime returns the time since the last transmission of data or, before the first, since the kernel established
