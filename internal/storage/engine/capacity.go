@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/object"
 )
@@ -31,9 +34,10 @@ const (
 	unlimitedBytes = math.MaxInt64 / 2
 )
 
-// capacityAccount tracks the free space of the file system and the claims on it, and decides which changes fit.
+// capacityAccount tracks the free space of one tier and the claims on it, and decides which changes fit.
 type capacityAccount struct {
 	store *Store
+	tier  *tier
 	// mutex orders the updates of disk.
 	mutex sync.Mutex
 	disk  atomic.Pointer[diskSpace]
@@ -43,8 +47,8 @@ type capacityAccount struct {
 	checkpointBytes, victimBytes atomic.Int64
 }
 
-func (a *capacityAccount) initialize(s *Store) {
-	a.store = s
+func (a *capacityAccount) initialize(t *tier) {
+	a.store, a.tier = t.store, t
 	a.disk.Store(new(diskSpace))
 	a.spareBytes.Store(unlimitedBytes)
 }
@@ -58,44 +62,94 @@ type diskSpace struct {
 	// compactionFloor, and then the space for the compactions of Pebble.
 	marginBytes, compactionFloor int64
 	isLow, isNearFull, isFull    bool
+	// sortedShare is the part of a flash tier that its sorted records, the index and the reserve take.
+	sortedShare float64
 }
 
-// scaleSegments reduces the segment size on a small file system.
+// scaleSegments reduces the segment sizes on a small file system.
 func (o *Options) scaleSegments() {
-	if usage, err := o.FS.GetDiskUsage(o.Directory); err == nil && usage.TotalBytes != 0 {
-		o.SegmentBytes = min(o.SegmentBytes, max(int64(usage.TotalBytes/minSegmentCount), minScaledSegmentBytes))
+	scale := func(segmentBytes int64, directory string, limitBytes int64) int64 {
+		if usage, err := o.FS.GetDiskUsage(directory); err == nil && usage.TotalBytes != 0 {
+			limitBytes = min(limitBytes, int64(usage.TotalBytes))
+		}
+		return min(segmentBytes, max(limitBytes/minSegmentCount, minScaledSegmentBytes))
 	}
+	o.bulkSegmentBytes = scale(min(bulkSegmentFactor*o.SegmentBytes, MaxSegmentBytes), o.Directory, unlimitedBytes)
+	o.SegmentBytes = scale(o.SegmentBytes, cmp.Or(o.FlashDirectory, o.Directory), cmp.Or(o.FlashQuotaBytes, unlimitedBytes))
 }
 
-// checkFreeSpace updates a.disk and a.spareBytes. A file system that reports no usage has no limit.
+// measureTiers measures the bulk tier first, because a full hard disk makes the flash tier full.
+func (s *Store) measureTiers() *diskSpace {
+	if s.bulk != nil {
+		s.bulk.capacity.checkFreeSpace()
+	}
+	return s.capacity.checkFreeSpace()
+}
+
+// checkFreeSpace updates a.disk and a.spareBytes. Without a quota, a file system that reports no usage has no limit.
 func (a *capacityAccount) checkFreeSpace() *diskSpace {
-	s := a.store
+	s, t := a.store, a.tier
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	usage, err := s.fs.GetDiskUsage(t.root)
+	if err != nil && t.isFlash() {
+		usage, err = vfs.DiskUsage{AvailBytes: unlimitedBytes}, nil
+	}
 	disk, spareBytes := new(diskSpace), int64(unlimitedBytes)
-	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil {
-		s.mutex.Lock()
-		liveBytes, garbageBytes, freeFileBytes := s.space.liveBytes, s.space.fileBytes-s.space.liveBytes, s.space.getFreeFileBytes()
-		s.mutex.Unlock()
+	if err == nil {
 		disk.capacityBytes, disk.availableBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)
-		baseBytes, indexBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes), s.counters.indexBytes.Load()
-		controlBytes := baseBytes + max(min(indexBytes, indexCopyBytes), indexBytes/2)
-		usableBytes, segmentBytes := disk.availableBytes+freeFileBytes, s.options.SegmentBytes
-		spareBytes = usableBytes - controlBytes - reserveSegmentCount*segmentBytes
-		disk.marginBytes = controlBytes - baseBytes/4
-		disk.compactionFloor = -disk.marginBytes - reserveSegmentCount*segmentBytes
-		disk.headroomBytes = headroomSegmentCount*segmentBytes + liveBytes/headroomDivisor
-		growthBytes := spareBytes + garbageBytes - headroomSegmentCount*segmentBytes - liveBytes/garbageDivisor
-		disk.isLow, disk.isFull = spareBytes < disk.headroomBytes, growthBytes < 0 || usableBytes < controlBytes/4
-		disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
+		spareBytes = a.divideSpace(disk)
 	}
 	a.spareBytes.Store(spareBytes)
 	a.disk.Store(disk)
 	return disk
 }
 
+// divideSpace completes disk, which has the size and the free space of the file system.
+func (a *capacityAccount) divideSpace(disk *diskSpace) (spareBytes int64) {
+	s, t := a.store, a.tier
+	s.mutex.Lock()
+	liveBytes, fileBytes, freeFileBytes, unsortedBytes := t.liveBytes, t.fileBytes, t.getFreeFileBytes(), t.unsortedBytes
+	s.mutex.Unlock()
+	var indexBytes int64
+	if !t.isBulk() {
+		indexBytes = s.counters.indexBytes.Load()
+	}
+	if t.isFlash() {
+		// The quota shrinks to what the other users of the file system have left.
+		usedBytes := fileBytes + freeFileBytes + indexBytes
+		disk.capacityBytes = max(min(s.options.FlashQuotaBytes, usedBytes+disk.availableBytes), 1)
+		disk.availableBytes = max(disk.capacityBytes-usedBytes, 0)
+	}
+	baseBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes)
+	controlBytes := baseBytes + max(min(indexBytes, indexCopyBytes), indexBytes/2)
+	usableBytes := disk.availableBytes + freeFileBytes
+	spareBytes = usableBytes - controlBytes - reserveSegmentCount*t.segmentBytes
+	disk.marginBytes = controlBytes - baseBytes/4
+	disk.compactionFloor = -disk.marginBytes - reserveSegmentCount*t.segmentBytes
+	disk.headroomBytes = headroomSegmentCount*t.segmentBytes + liveBytes/headroomDivisor
+	disk.isLow = spareBytes < disk.headroomBytes
+	growthBytes := spareBytes + fileBytes - headroomSegmentCount*t.segmentBytes
+	if t.isFlash() {
+		// Every record can move to the hard disk, so only the index can fill the flash for good.
+		bulk := s.bulk.capacity.disk.Load()
+		disk.isFull = bulk.isFull || growthBytes < 0
+		disk.isNearFull = bulk.isNearFull || growthBytes < indexBytes/nearFullDivisor
+		disk.sortedShare = float64(liveBytes-unsortedBytes+indexBytes+controlBytes) / float64(disk.capacityBytes)
+		s.bulk.isBacklogged.Store(float64(unsortedBytes) > maxBacklogShare*float64(disk.capacityBytes))
+		return spareBytes
+	}
+	growthBytes -= liveBytes + liveBytes/garbageDivisor
+	disk.isFull = growthBytes < 0 || usableBytes < controlBytes/4
+	disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
+	return spareBytes
+}
+
 func (a *capacityAccount) newNoSpaceError() error {
 	disk := a.disk.Load()
+	if b := a.store.bulk; b != nil && b.capacity.disk.Load().isFull {
+		disk = b.capacity.disk.Load()
+	}
 	return fmt.Errorf("%w: available_bytes=%d of capacity_bytes=%d are reserved for deletes and compaction", ErrNoSpace, disk.availableBytes, disk.capacityBytes)
 }
 

@@ -83,7 +83,7 @@ func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {
 		writeVersion(t, s, fmt.Sprint("tail", number), number+2, 100<<10)
 	}
 	statePath, copyPath := s.states.Log.GetFilePath(0), s.states.Log.GetPath(checkpointCopyFileName)
-	tailPath := s.segments.getPath(getState(t, s, "tail1").Fragments[0].Location.Segment)
+	tailPath := s.primary.getPath(getState(t, s, "tail1").Fragments[0].Location.Segment)
 	for name, injectDamage := range map[string]func(vfs.FS){
 		"corrupt state record": func(image vfs.FS) { flipBit(t, image, statePath, 30, 0) },
 		"missing state file":   func(image vfs.FS) { require.NoError(t, image.Remove(statePath)) },

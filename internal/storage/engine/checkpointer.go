@@ -224,7 +224,7 @@ func (cp *checkpointer) beginCheckpoint() {
 	}
 	putUsage(&c.keyBatch.Batch, c.usage)
 	for _, g := range c.segments {
-		c.putCount(indexdb.TableSegment, g.id, uint64(g.liveBytes))
+		c.putSegment(g)
 	}
 	for _, b := range c.blobs {
 		c.value = c.value[:0]

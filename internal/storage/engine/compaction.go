@@ -21,17 +21,24 @@ const (
 	congestedPollDelay      = 20 * time.Millisecond
 )
 
-// compaction copies the live records of one segment to compactor.output. Those segments hold nothing
+// compaction copies the live records of segments to output. Its segments hold nothing
 // short-lived, so a fragment is not copied again because of its neighbours. A move has no log record:
 // it is durable with the next checkpoint, and the original stays until then.
 type compaction struct {
-	store *Store
-	slice timeSlice
+	store   *Store
+	slice   timeSlice
+	output  *logWriter
+	yielder readYielder
 	// group holds the copies that are not yet written, and moves their locations.
 	group []byte
 	moves []recordMove
 	// copiesRetired includes the records in their grace period, so that the segment need not outlast it.
 	copiesRetired bool
+	// takesOnlyMisplaced leaves the records that do not belong in the tier of output.
+	takesOnlyMisplaced bool
+	// isGroupUnsorted says that group has such a record.
+	isGroupUnsorted bool
+	copiedBytes     int64
 }
 
 // groupReaders keeps the windows, which can be as large as a segment.
@@ -39,12 +46,42 @@ var groupReaders = sync.Pool{New: func() any { return new(logrecord.GroupReader)
 
 type recordMove struct{ source, destination protocol.Location }
 
-func (c *compaction) copyLiveRecords(g *segment) error {
-	// Only this goroutine frees segments, so g is still in the table.
-	if _, err := c.store.segments.pin(g.id); err != nil {
-		return err
+// compactSegments leaves each of the sealed victims empty, or sorted with takesOnlyMisplaced. It postpones one that it cannot read.
+func (c *compaction) compactSegments(victims ...*segment) (err error) {
+	s, causes := c.store, make(map[*segment]error)
+	for _, g := range victims {
+		// The compactor of the victim's tier may have freed it meanwhile.
+		if _, err := s.segments.pin(g.id); err != nil {
+			continue
+		}
+		defer g.unpin()
+		causes[g] = c.copyLiveRecords(g)
+		if causes[g] != nil && !errors.Is(causes[g], ErrCorrupt) {
+			return errors.Join(causes[g], c.flush())
+		}
 	}
-	defer g.unpin()
+	flushErr := c.flush()
+	if flushErr != nil && !errors.Is(flushErr, ErrCorrupt) {
+		return flushErr
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for g, cause := range causes {
+		switch cause := errors.Join(cause, flushErr); {
+		case c.takesOnlyMisplaced && cause == nil:
+			s.space.setUnsorted(g, false)
+		case g.liveBytes != 0:
+			g.nextCompaction = s.getUptime() + damagedSegmentDelay
+			err = errors.Join(err, cause, fmt.Errorf("%w: segment=%016x has unreadable live_bytes=%d", ErrCorrupt, g.id, g.liveBytes))
+		case c.copiesRetired:
+			g.readableUntil = 0
+		}
+	}
+	return err
+}
+
+// copyLiveRecords requires that g is pinned.
+func (c *compaction) copyLiveRecords(g *segment) error {
 	file, err := c.store.segments.getFile(g)
 	if err != nil {
 		return err
@@ -53,11 +90,13 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 	defer groupReaders.Put(reader)
 	*reader = logrecord.GroupReader{File: file, Segment: g.id, Window: reader.Window[:0]}
 	for offset := uint32(0); c.copiesRetired || c.hasLiveRecords(g); {
-		header, isFound, err := reader.FindGroup(offset)
-		var group []byte
-		if isFound {
-			group, err = reader.Read(header.Start.Offset, header.Length)
+		if c.store.isClosed.Load() {
+			return ErrClosed
 		}
+		if g.tier.isBulk() {
+			c.yielder.yieldToReads(c.store.bulk)
+		}
+		header, group, isFound, err := reader.ReadGroup(offset)
 		if err != nil {
 			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -90,36 +129,48 @@ func (c *compaction) hasLiveRecords(g *segment) bool {
 
 // copyIfLive verifies only the records that it copies, and marks the fragments of corrupt ones.
 func (c *compaction) copyIfLive(location protocol.Location, encoded []byte) error {
-	if len(encoded) <= logrecord.HeaderBytes {
-		return nil
-	}
-	if kind := logrecord.Kind(encoded[logrecord.HeaderBytes]); kind != logrecord.KindFragment && kind != logrecord.KindPiece && kind != logrecord.KindComposition {
-		return nil
-	}
 	var r logrecord.Record
-	if r.Decode(encoded) != nil {
+	if !decodeLand(&r, encoded) {
 		return nil
 	}
-	s := c.store
+	isMisplaced := c.store.bulk != nil && isLargeRecord(&r) != c.output.outputTier.isBulk()
+	if isMisplaced && c.takesOnlyMisplaced {
+		return nil
+	}
 	if isLive, err := c.isRecordLive(&r, location); !isLive {
 		return err
 	}
 	if cause := logrecord.VerifyChecksum(encoded, location); cause != nil {
-		state, err := s.GetState(r.Key)
-		if index := findSameFragment(state.Fragments, &r.Mutation.Fragment); index >= 0 {
-			err = s.MarkDamaged(r.Key, &state.Fragments[index], cause)
-		}
-		return err
+		return c.store.markRecordDamaged(&r, cause)
 	}
+	c.isGroupUnsorted = c.isGroupUnsorted || isMisplaced
 	_, err := c.copyRecord(location, encoded)
+	return err
+}
+
+// decodeLand decodes an unverified record, and reports whether it is of a kind that can be live.
+func decodeLand(r *logrecord.Record, encoded []byte) bool {
+	if len(encoded) <= logrecord.HeaderBytes {
+		return false
+	}
+	kind := logrecord.Kind(encoded[logrecord.HeaderBytes])
+	return (kind == logrecord.KindFragment || kind == logrecord.KindPiece || kind == logrecord.KindComposition) && r.Decode(encoded) == nil
+}
+
+// markRecordDamaged marks the fragment that the corrupt record r names, if its key has that.
+func (s *Store) markRecordDamaged(r *logrecord.Record, cause error) error {
+	state, err := s.GetState(r.Key)
+	if index := findSameFragment(state.Fragments, &r.Mutation.Fragment); index >= 0 {
+		err = s.MarkDamaged(r.Key, &state.Fragments[index], cause)
+	}
 	return err
 }
 
 // copyRecord adds a verified record to the copies, and returns its location after the next flush.
 func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (protocol.Location, error) {
-	s, w := c.store, &c.store.compactor.output
+	s, w := c.store, c.output
 	if len(c.moves) == 0 {
-		if err := s.ensureSegment(w); err != nil {
+		if err := w.outputTier.noteWrite(s.ensureSegment(w)); err != nil {
 			return protocol.Location{}, err
 		}
 		c.group = w.beginGroup()
@@ -129,7 +180,7 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 	c.group, move.destination = w.appendRecord(c.group, encoded)
 	logrecord.BindChecksum(c.group[start:], location) // Binding twice removes the mask of the source.
 	c.moves = append(c.moves, move)
-	if len(c.group) < compactionGroupBytes && int64(w.offset)+int64(len(c.group)) < s.options.SegmentBytes {
+	if len(c.group) < w.outputTier.groupBytes && int64(w.offset)+int64(len(c.group)) < w.outputTier.segmentBytes {
 		return move.destination, nil
 	}
 	return move.destination, c.flush()
@@ -137,18 +188,28 @@ func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (pro
 
 // flush writes the copies, and then makes them the live records.
 func (c *compaction) flush() error {
-	s, w, moves := c.store, &c.store.compactor.output, c.moves
+	s, w, moves := c.store, c.output, c.moves
 	c.moves = moves[:0]
 	if len(moves) == 0 {
 		return nil
 	}
-	s.delayCopies(int64(len(c.group)))
+	t := w.outputTier
+	if !t.isBulk() {
+		s.delayCopies(int64(len(c.group)))
+	}
 	if err := errors.Join(s.watchdog.getFailure(), s.checkpointer.waitForCheckpoint()); err != nil {
 		return err
 	}
 	start, group := w.offset, w.finishGroup(c.group)
-	if err := s.writeToSegment(w, group); err != nil {
+	if err := t.noteWrite(s.writeToSegment(w, group)); err != nil {
 		return err
+	}
+	t.capacity.victimBytes.Store(max(t.capacity.victimBytes.Load()-int64(len(group)), 0))
+	if c.isGroupUnsorted {
+		c.isGroupUnsorted = false
+		s.mutex.Lock()
+		s.space.setUnsorted(w.active, true)
+		s.mutex.Unlock()
 	}
 	var o operation
 	ahead := c.newLookahead()
@@ -168,9 +229,10 @@ func (c *compaction) flush() error {
 			return err
 		}
 		s.counters.compactedBytes.Add(int64(o.location.Length))
+		c.copiedBytes += int64(o.location.Length)
 		c.slice.advance(1)
 	}
-	if int64(w.offset) >= s.options.SegmentBytes {
+	if int64(w.offset) >= t.segmentBytes {
 		s.sealSegment(w)
 	}
 	return nil

@@ -63,16 +63,15 @@ func (s *Store) CheckWrites() error {
 	if err := s.watchdog.checkDirectory(); err != nil {
 		return err
 	}
-	file, err := s.fs.OpenReadWrite(s.root.GetPath(probeFileName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = file.WriteAt(make([]byte, diskio.BlockBytes), 0)
-		err = errors.Join(err, file.SyncData(), file.Close())
+	var err error
+	for _, t := range s.listTiers() {
+		err = errors.Join(err, t.noteWrite(t.writeProbe()))
 	}
 	s.committer.isFailing.Store(err != nil)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", probeFileName, err)
 	}
-	if s.capacity.checkFreeSpace().isFull {
+	if s.measureTiers().isFull {
 		return s.capacity.newNoSpaceError()
 	}
 	if s.checkpointer.isFailing.Load() {
@@ -81,14 +80,22 @@ func (s *Store) CheckWrites() error {
 	return nil
 }
 
-// sealMissingOutput keeps compaction from appending to a deleted file.
-func (co *compactor) sealMissingOutput() {
-	s := co.store
+func (t *tier) writeProbe() error {
+	file, err := t.store.fs.OpenReadWrite(t.store.fs.PathJoin(t.root, probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, diskio.BlockBytes), 0)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
+// sealIfMissing keeps compaction from appending to a deleted file.
+func (s *Store) sealIfMissing(output *logWriter) {
 	s.mutex.Lock()
-	isMissing := s.space.missing[co.output.active]
+	isMissing := s.space.missing[output.active]
 	s.mutex.Unlock()
 	if isMissing {
-		s.sealSegment(&co.output)
+		s.sealSegment(output)
 	}
 }
 
@@ -96,7 +103,7 @@ func (co *compactor) sealMissingOutput() {
 func (a *spaceAccount) noteMissingSegment(g *segment) {
 	s := a.store
 	s.space.missing[g] = true
-	s.options.Logger.Error("a segment is missing or truncated", "path", s.segments.getPath(g.id), "live_bytes", g.liveBytes)
+	s.options.Logger.Error("a segment is missing or truncated", "path", g.getPath(), "live_bytes", g.liveBytes)
 }
 
 func (a *spaceAccount) isMissing(record protocol.Location) bool {

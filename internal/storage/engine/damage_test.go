@@ -35,7 +35,7 @@ func flipBit(t testing.TB, fileSystem vfs.FS, path string, offset int64, bit int
 // damageRecord flips a bit in the last byte of the record at location.
 func damageRecord(t testing.TB, fileSystem vfs.FS, s *Store, location protocol.Location) {
 	t.Helper()
-	flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset+location.Length-1), 0)
+	flipBit(t, fileSystem, s.primary.getPath(location.Segment), int64(location.Offset+location.Length-1), 0)
 }
 
 func listFiles(t testing.TB, fileSystem vfs.FS, directoryName string) (paths []string) {
@@ -207,9 +207,9 @@ func TestNamedRecordsSurviveOnlyDamageThatLosesNoMarker(t *testing.T) {
 	fragmentEnd := int64(location.Offset + location.Length)
 	for offset := int64(location.Offset); offset < fragmentEnd+2*logrecord.HeaderBytes; offset++ {
 		damaged := cloneSynced(empty)
-		_, err := vfs.Clone(fileSystem, damaged, s.segments.directory, s.segments.directory, vfs.CloneSync)
-		require.NoError(t, errors.Join(err, diskio.SyncDirectory(damaged, s.segments.directory)))
-		flipBit(t, damaged, s.segments.getPath(location.Segment), offset, 0)
+		_, err := vfs.Clone(fileSystem, damaged, s.primary.directory, s.primary.directory, vfs.CloneSync)
+		require.NoError(t, errors.Join(err, diskio.SyncDirectory(damaged, s.primary.directory)))
+		flipBit(t, damaged, s.primary.getPath(location.Segment), offset, 0)
 		reopened := openStore(t, newManualOptions(damaged))
 		require.ErrorIs(t, reopened.GetRecovery().Damage, ErrCorrupt, "offset=%d", offset)
 		hasRecord := reopened.GetRecord("cursor") != nil
@@ -311,7 +311,7 @@ func TestScrubReportsDamagedFragments(t *testing.T) {
 	require.NoError(t, s.Close())
 	damageRecord(t, fileSystem, s, pieces.extents[4].Location)
 	damageRecord(t, fileSystem, s, small)
-	require.NoError(t, fileSystem.Remove(s.segments.getPath(missing.Segment)))
+	require.NoError(t, fileSystem.Remove(s.primary.getPath(missing.Segment)))
 
 	s = openStore(t, newManualOptions(fileSystem))
 	require.Equal(t, []string{"key99", "missing", "pieces"}, scrubAll(t, s))
@@ -347,7 +347,7 @@ func TestDamagedGroupHeaderHidesNoFragment(t *testing.T) {
 		first, second := getState(t, s, "first").Fragments[0].Location, getState(t, s, "second").Fragments[0].Location
 		require.NoError(t, s.Close())
 		for _, location := range []protocol.Location{first, second} {
-			flipBit(t, fileSystem, s.segments.getPath(location.Segment), int64(location.Offset&^(diskio.BlockBytes-1)), 0)
+			flipBit(t, fileSystem, s.primary.getPath(location.Segment), int64(location.Offset&^(diskio.BlockBytes-1)), 0)
 		}
 		if rebuilds {
 			require.NoError(t, requestRebuild(s.root, ErrCorrupt))

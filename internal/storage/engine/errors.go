@@ -30,6 +30,8 @@ var (
 	// ErrIndexDamaged means that the index or the state log has failed a checksum or lacks a file. Open
 	// then rebuilds both.
 	ErrIndexDamaged = errors.New("the index is damaged")
-	// ErrDirectoryMissing means that the directory of the open store no longer exists.
+	// ErrPairing means that the data directory and the flash directory do not belong together. Neither has been changed.
+	ErrPairing = errors.New("cannot pair the data directory with the flash directory")
+	// ErrDirectoryMissing means that a directory of the open store no longer exists.
 	ErrDirectoryMissing = errors.New("the data directory is missing")
 )

@@ -36,7 +36,7 @@ func (co *compactor) findEvacuableSegment(now time.Duration) (*segment, map[prot
 	s := co.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for g := range s.space.empty {
+	for g := range co.tier.empty {
 		if len(g.readers) == 0 || g.readableUntil > now || g.nextCompaction > now {
 			continue
 		}
@@ -47,21 +47,21 @@ func (co *compactor) findEvacuableSegment(now time.Duration) (*segment, map[prot
 				openBytes += int64(diskio.AlignToBlock(logrecord.GroupHeaderBytes + location.Length))
 			}
 		}
-		if 2*openBytes < g.fileBytes && openBytes < s.capacity.getUnclaimedBytes()-s.capacity.disk.Load().compactionFloor {
+		if 2*openBytes < g.fileBytes && openBytes < co.tier.capacity.getUnclaimedBytes()-co.tier.capacity.disk.Load().compactionFloor {
 			return g, readers
 		}
 	}
 	return nil, nil
 }
 
-// evacuateRecord relies on its caller being the only goroutine that frees segments.
+// evacuateRecord relies on its caller being the only goroutine that frees the segments of its tier.
 func (co *compactor) evacuateRecord(g *segment, location protocol.Location, readers []*FragmentReader) error {
 	s := co.store
 	if _, err := s.segments.pin(g.id); err != nil {
 		return err
 	}
 	defer g.unpin()
-	encoded, c := make([]byte, location.Length), compaction{store: s, slice: s.beginTimeSlice()}
+	encoded, c := make([]byte, location.Length), compaction{store: s, slice: s.beginTimeSlice(), output: &co.output}
 	if err := s.readRecord(new(logrecord.Record), encoded, g, location, true); err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func TestFaultsOfTheFragmentLogAreReported(t *testing.T) {
 	require.Equal(t, []string{"key2"}, listDamagedKeys(t, corrupt))
 	requireVersion(t, corrupt, "key3", 3, loadedFragmentBytes)
 
-	missing := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.Remove(s.segments.getPath(location.Segment))) })
+	missing := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.Remove(s.primary.getPath(location.Segment))) })
 	require.Empty(t, getState(t, missing, "key2").Fragments)
 
 	rebuilt := reopen(func(damaged vfs.FS) { require.NoError(t, damaged.RemoveAll(s.index.Directory)) })

@@ -23,6 +23,8 @@ const (
 
 // logWriter appends groups to segments. Each has one goroutine.
 type logWriter struct {
+	// outputTier is that of a writer of compaction. It is nil for those of the committer, which write to the primary tier.
+	outputTier *tier
 	// active is nil until the next group needs a segment. A segment is never appended to after a
 	// restart or a failed write, so nothing valid can follow a torn group.
 	active *segment
@@ -34,6 +36,8 @@ type logWriter struct {
 	// reference is scratch space for appendReference.
 	reference logrecord.Record
 }
+
+func newOutput(t *tier) logWriter { return logWriter{outputTier: t, previous: logrecord.NoPredecessor} }
 
 // appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
 func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) error {
@@ -53,13 +57,14 @@ func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) 
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
-	call := s.monitor.BeginCall()
+	t := w.active.tier
+	call := t.monitor.BeginCall()
 	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
-	s.monitor.EndCall(call)
+	t.monitor.EndCall(call)
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
-		s.space.fileBytes += growth
+		t.fileBytes += growth
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -70,10 +75,7 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 		s.sealFailedSegment(w)
 		return err
 	}
-	s.capacity.spareBytes.Add(-int64(len(group)))
-	if w == &s.compactor.output {
-		s.capacity.victimBytes.Store(max(s.capacity.victimBytes.Load()-int64(len(group)), 0))
-	}
+	t.capacity.spareBytes.Add(-int64(len(group)))
 	w.offset += uint32(len(group))
 	return nil
 }
@@ -142,23 +144,28 @@ func (s *Store) ensureSegment(w *logWriter) error {
 // beginSegment prefers a free file, because overwriting allocated blocks needs no journal commit.
 func (s *Store) beginSegment(w *logWriter) error {
 	g := &segment{id: uint64(s.lastSegmentCounter.Add(1))<<32 | uint64(rand.Uint32()), isActive: true}
-	path := s.segments.getPath(g.id)
-	if free, isFound := s.space.takeFreeFile(); isFound {
-		if s.fs.Rename(s.segments.getPath(free.id), path) == nil {
+	if w.outputTier != nil {
+		g.tier, g.output = w.outputTier, w
+	} else {
+		g.tier, g.isUnsorted = &s.primary, s.bulk != nil
+	}
+	t, path := g.tier, g.getPath()
+	if free, isFound := t.takeFreeFile(); isFound {
+		if s.fs.Rename(t.getPath(free.id), path) == nil {
 			g.fileBytes = free.fileBytes
 		} else {
-			s.space.deleteSegmentFile(free.id)
+			t.deleteFile(free.id)
 		}
 	}
-	s.capacity.checkFreeSpace()
+	t.capacity.checkFreeSpace()
 	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = diskio.SyncDirectory(s.fs, s.segments.directory); err != nil {
+		if err = diskio.SyncDirectory(s.fs, t.directory); err != nil {
 			err = errors.Join(err, file.Close())
 		}
 	}
 	if err != nil {
-		s.space.deleteSegmentFile(g.id)
+		t.deleteFile(g.id)
 		return errors.Join(err, s.watchdog.checkDirectory())
 	}
 	g.pinCount.Add(1)
@@ -188,6 +195,9 @@ func (s *Store) sealSegment(w *logWriter) {
 	}
 	// The segment can be freed only after a checkpoint whose position is past it.
 	s.space.adjustLiveBytes(w.active, 0)
+	if w.active.isUnsorted {
+		s.bulk.mover.wakeup.notify()
+	}
 	w.active.unpin()
 	w.active, w.file = nil, nil
 }
@@ -201,6 +211,6 @@ func (s *Store) sealFailedSegment(w *logWriter) {
 	isUnused := w.offset == 0 && s.segments.byID[g.id] == g && s.space.tryUnregisterSegment(g)
 	s.mutex.Unlock()
 	if isUnused {
-		s.space.deleteSegmentFile(g.id)
+		g.tier.deleteFile(g.id)
 	}
 }

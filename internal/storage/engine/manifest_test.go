@@ -54,8 +54,8 @@ func compactAndDeleteSegments(t *testing.T, s *Store) {
 		require.NoError(t, s.compactor.compactSegment(g))
 	}
 	require.NoError(t, s.checkpointer.writeCheckpoint())
-	s.space.freeEmptySegments(24 * time.Hour)
-	s.space.deleteFreeFiles(24 * time.Hour)
+	s.primary.freeEmptySegments(24 * time.Hour)
+	s.primary.deleteFreeFiles(24 * time.Hour)
 	require.Len(t, s.segments.byID, 1)
 }
 

@@ -295,7 +295,7 @@ func requireNoLeak(t testing.TB, s *Store) {
 	waitUntil(t, "release of all segments and blobs", func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.space.liveBytes == 0 && s.space.fileBytes <= s.options.SegmentBytes && len(s.space.free) == 0 &&
+		return s.primary.liveBytes == 0 && s.primary.fileBytes <= s.options.SegmentBytes && len(s.primary.free) == 0 &&
 			len(s.blobs) == 0 && len(s.releases) == 0 && len(s.checkpointer.dirty.unindexed.keys) == 0 && !s.checkpointer.dirty.isScheduled && s.checkpointer.unfinished == nil
 	})
 	tableKeyCount, _ := s.states.MeasureTables()

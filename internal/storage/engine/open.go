@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 
 	"ecstore/internal/storage/engine/diskio"
@@ -42,22 +44,25 @@ func openStopped(options Options) (*Store, error) {
 	if options.InjectFault != nil {
 		options.FS = diskio.WrapWithFaults(options.FS, options.InjectFault)
 	}
-	root := diskio.Directory{FS: options.FS, Path: options.Directory}
-	if err := diskio.CreateDirectory(root.FS, root.Path); err != nil {
-		return nil, fmt.Errorf("create directory=%q: %w", root.Path, err)
+	if _, err := inspectPairing(&options); err != nil {
+		return nil, err
 	}
+	if err := diskio.CreateDirectory(options.FS, options.Directory); err != nil {
+		return nil, fmt.Errorf("create directory=%q: %w", options.Directory, err)
+	}
+	root := diskio.Directory{FS: options.FS, Path: cmp.Or(options.FlashDirectory, options.Directory)}
 	disableWrites := func(cause error) {
 		options.Logger.Warn("opening the store read-only", "directory", root.Path, "cause", cause.Error())
 		options.FS = diskio.NewReadOnlyFS(options.FS)
 		root.FS = options.FS
 	}
-	lock, err := root.FS.Lock(root.GetPath(lockFileName))
+	locks, err := lockDirectories(&options)
 	if options.AllowsReadOnly && errors.Is(err, syscall.EROFS) {
 		disableWrites(err)
-		lock, err = root.FS.Lock(root.GetPath(lockFileName))
+		locks, err = lockDirectories(&options)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("lock directory=%q, which another process may be using: %w", root.Path, err)
+		return nil, err
 	}
 	options.scaleSegments()
 	s, err := recoverStore(options, root, nil)
@@ -78,14 +83,38 @@ func openStopped(options Options) (*Store, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.Path, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("open the store in directory=%q: %w", root.Path, err), locks.release())
 	}
 	if s.recovery.Damage != nil {
 		options.Logger.Warn("the store was recovered from damage", "directory", root.Path, "cause", s.recovery.Damage.Error(),
 			"may_lack_markers", s.recovery.MayLackMarkers, "resumed_rebuild", s.recovery.HasResumedRebuild)
 	}
-	s.lock, s.opener = lock, nil
+	s.locks, s.opener = locks, nil
 	return s, nil
+}
+
+// directoryLocks holds the lock of the data directory, and that of the flash directory if there is one.
+type directoryLocks []io.Closer
+
+func lockDirectories(options *Options) (locks directoryLocks, _ error) {
+	for _, directory := range []string{options.Directory, options.FlashDirectory} {
+		if directory == "" {
+			continue
+		}
+		lock, err := options.FS.Lock(options.FS.PathJoin(directory, lockFileName))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("lock directory=%q, which another process may be using: %w", directory, err), locks.release())
+		}
+		locks = append(locks, lock)
+	}
+	return locks, nil
+}
+
+func (locks directoryLocks) release() (err error) {
+	for _, lock := range locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }
 
 // GetRecovery returns what Open found.
@@ -95,6 +124,11 @@ func (s *Store) GetRecovery() Recovery { return s.recovery }
 var errNoCheckpointSpace = errors.New("the disk lacks the space for a checkpoint")
 
 func recoverStore(options Options, root diskio.Directory, puncher *holePuncher) (_ *Store, err error) {
+	if options.FlashDirectory != "" {
+		if err := pairDirectories(&options); err != nil {
+			return nil, err
+		}
+	}
 	s := newStore(options, root)
 	s.opener.puncher = puncher
 	defer func() {

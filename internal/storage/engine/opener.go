@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"ecstore/internal/protocol"
@@ -52,16 +53,20 @@ func (op *opener) prepareDirectories() error {
 			return err
 		}
 	}
-	for _, path := range []string{s.index.Directory, s.states.Log.Path, s.segments.directory} {
-		if err := diskio.CreateDirectory(s.fs, path); err != nil {
+	if err := errors.Join(diskio.CreateDirectory(s.fs, s.index.Directory), diskio.CreateDirectory(s.fs, s.states.Log.Path)); err != nil {
+		return err
+	}
+	for _, t := range s.listTiers() {
+		err := diskio.CreateDirectory(s.fs, t.directory)
+		if err == nil && !s.isReadOnly() {
+			// A process crash may have left entries that are not yet durable.
+			err = errors.Join(diskio.SyncDirectory(s.fs, t.root), diskio.SyncDirectory(s.fs, t.directory))
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if s.isReadOnly() {
-		return nil
-	}
-	// A process crash may have left entries that are not yet durable.
-	return errors.Join(diskio.SyncDirectory(s.fs, s.root.Path), diskio.SyncDirectory(s.fs, s.segments.directory))
+	return nil
 }
 
 func (op *opener) loadState() error {
@@ -122,43 +127,62 @@ func (op *opener) loadState() error {
 
 func (op *opener) loadSegments() error {
 	s := op.store
-	liveBytes := make(map[uint64]int64)
-	if err := s.index.VisitNumericTable(indexdb.TableSegment, func(id uint64, value *diskformat.Reader) { liveBytes[id] = value.ReadSize() }); err != nil {
-		return err
-	}
-	names, err := s.fs.List(s.segments.directory)
+	indexed := make(map[uint64]*segment)
+	err := s.index.VisitNumericTable(indexdb.TableSegment, func(id uint64, value *diskformat.Reader) {
+		indexed[id] = &segment{id: id, liveBytes: value.ReadSize()}
+		isSorted := value.Len() != 0 && value.ReadBool()
+		indexed[id].isUnsorted = s.bulk != nil && !isSorted
+	})
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		id, isSegment := diskio.ParseNumberedName(name, segmentSuffix)
-		if !isSegment {
-			continue
-		}
-		info, err := s.fs.Stat(s.segments.getPath(id))
-		if err != nil {
+	tiers := s.listTiers()
+	for _, t := range tiers {
+		if err := op.loadSegmentFiles(t, indexed); err != nil {
 			return err
 		}
-		// Generation 1 keeps every file until the first checkpoint of this boot.
-		g := &segment{id: id, fileBytes: info.Size(), liveBytes: liveBytes[id]}
-		s.space.registerSegment(g)
-		if g.liveBytes == 0 {
-			s.space.adjustLiveBytes(g, 0)
-		} else if g.fileBytes < g.liveBytes {
+	}
+	for _, g := range indexed {
+		if g.tier == nil {
+			// The index does not say which tier had the file, so it counts for the largest one.
+			g.tier, g.fileBytes = tiers[len(tiers)-1], g.liveBytes
+			s.space.registerSegment(g)
 			s.space.noteMissingSegment(g)
 		}
-		delete(liveBytes, id)
-	}
-	for id, byteCount := range liveBytes {
-		g := &segment{id: id, fileBytes: byteCount, liveBytes: byteCount}
-		s.space.registerSegment(g)
-		s.space.noteMissingSegment(g)
 	}
 	lastID := s.applied.Segment
 	for id := range s.segments.byID {
 		lastID = max(lastID, id)
 	}
 	s.lastSegmentCounter.Store(logrecord.GetSegmentCounter(lastID))
+	return nil
+}
+
+// loadSegmentFiles registers the files of t. indexed has the segments with live records.
+func (op *opener) loadSegmentFiles(t *tier, indexed map[uint64]*segment) error {
+	s := op.store
+	ids, err := t.listFiles()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if s.segments.byID[id] != nil {
+			continue // No step of the store puts one segment in both tiers, so this file is an operator's copy.
+		}
+		info, err := s.fs.Stat(t.getPath(id))
+		if err != nil {
+			return err
+		}
+		// Generation 1 keeps every file until the first checkpoint of this boot.
+		g := cmp.Or(indexed[id], &segment{id: id, isUnsorted: s.bulk != nil})
+		g.tier, g.fileBytes = t, info.Size()
+		s.space.registerSegment(g)
+		if g.liveBytes == 0 {
+			s.space.adjustLiveBytes(g, 0)
+		} else if g.fileBytes < g.liveBytes {
+			s.space.noteMissingSegment(g)
+		}
+	}
 	return nil
 }
 

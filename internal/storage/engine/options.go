@@ -30,7 +30,8 @@ const (
 	// MaxSegmentBytes bounds Options.SegmentBytes.
 	MaxSegmentBytes = logrecord.MaxSegmentBytes
 
-	minCacheBytes = 16 << 10
+	minCacheBytes      = 16 << 10
+	minFlashQuotaBytes = 1 << 20
 )
 
 // FileOperation is a kind of file system call that Options.InjectFault can fail.
@@ -46,6 +47,11 @@ const (
 type Options struct {
 	// Directory is created if it does not exist, and locked while the store is open.
 	Directory string
+	// FlashDirectory, if set, gets the log, the index and the small records, and Directory only the large ones. It must
+	// exist. An empty one is paired with Directory, which from then on cannot be opened without it.
+	FlashDirectory string
+	// FlashQuotaBytes bounds the files in FlashDirectory, and is required with it.
+	FlashQuotaBytes int64
 	// FS defaults to the file system of the operating system.
 	FS vfs.FS
 	// Boot identifies this start in a Position, and must differ at every Open. Default: random.
@@ -61,7 +67,7 @@ type Options struct {
 	// MaxKeyCount bounds the memory of the key tables: a change that adds a further key gets ErrNoSpace. Default: no limit.
 	MaxKeyCount int64
 	// SegmentBytes is the size at which a segment is sealed. Segments grow on demand. Open limits it
-	// to 1/256 of the file system. Default: 32 MiB.
+	// to 1/256 of the file system or of FlashQuotaBytes. Default: 32 MiB.
 	SegmentBytes int64
 	// GracePeriod is how long a retired fragment stays readable. Default: that of protocol.DefaultTiming.
 	GracePeriod time.Duration
@@ -93,6 +99,8 @@ type Options struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
+	// bulkSegmentBytes is SegmentBytes for the bulk tier.
+	bulkSegmentBytes int64
 	// snapshotLogBytes of the state log make a snapshot of the tables due.
 	snapshotLogBytes int64
 	// minSeparatedCount fragments in a group are written to the fragment log.
@@ -122,6 +130,11 @@ func (o *Options) validate() error {
 	switch {
 	case o.Directory == "":
 		return fmt.Errorf("%w: the directory is empty", ErrInvalid)
+	case o.FlashDirectory == o.Directory:
+		return fmt.Errorf("%w: flash_directory=%q is the data directory", ErrInvalid, o.FlashDirectory)
+	case o.FlashDirectory == "" && o.FlashQuotaBytes != 0, o.FlashDirectory != "" && o.FlashQuotaBytes < minFlashQuotaBytes:
+		return fmt.Errorf("%w: flash_directory=%q with flash_quota_bytes=%d: expected neither, or a directory and at least %d bytes",
+			ErrInvalid, o.FlashDirectory, o.FlashQuotaBytes, minFlashQuotaBytes)
 	case o.SegmentBytes < diskio.BlockBytes || o.SegmentBytes > MaxSegmentBytes:
 		return fmt.Errorf("%w: segment_bytes=%d is outside [%d, %d]", ErrInvalid, o.SegmentBytes, diskio.BlockBytes, MaxSegmentBytes)
 	case o.CacheBytes < minCacheBytes:

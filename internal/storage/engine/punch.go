@@ -65,7 +65,7 @@ func (op *opener) advancePuncher(isFinal bool) {
 func (op *opener) punchSegments(isReplayed bool) {
 	s := op.store
 	p := op.puncher
-	segments := slices.DeleteFunc(slices.Collect(maps.Values(s.segments.byID)), func(g *segment) bool {
+	segments := slices.DeleteFunc(slices.Collect(maps.Keys(s.primary.segments)), func(g *segment) bool {
 		return !isReplayed && g.id > s.applied.Segment || s.space.missing[g] || p.offsets[g.id] == unknownEnd || g.fileBytes-g.liveBytes < diskio.BlockBytes
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.fileBytes-b.liveBytes, a.fileBytes-a.liveBytes) })
@@ -74,7 +74,7 @@ func (op *opener) punchSegments(isReplayed bool) {
 		if p.err != nil || s.capacity.getReleasableBytes() > 0 {
 			break
 		}
-		p.err = diskio.WithPunchedFile(s.fs, s.segments.getPath(g.id), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
+		p.err = diskio.WithPunchedFile(s.fs, g.getPath(), func(file vfs.File) error { return op.punchSegment(file, g, isReplayed) })
 		if p.err != nil {
 			s.logFailure("cannot deallocate the garbage of a segment", p.err)
 		}

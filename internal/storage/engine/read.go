@@ -100,7 +100,7 @@ func (s *Store) readRecord(r *logrecord.Record, buffer []byte, g *segment, locat
 		if err := s.readSegment(g, buffer, int64(location.Offset)); err != nil {
 			return err
 		}
-	} else if file := g.file.Load(); file == nil || s.monitor.ReadCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
+	} else if file := g.file.Load(); file == nil || g.tier.monitor.ReadCached(file, g.descriptor.Load(), buffer, int64(location.Offset)) != len(buffer) {
 		return ErrWouldBlock
 	}
 	if err := logrecord.VerifyChecksum(buffer, location); err != nil {
@@ -115,10 +115,14 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	start, call := s.getUptime(), s.monitor.BeginCall()
+	start, call := s.getUptime(), g.tier.monitor.BeginCall()
 	count, err := file.ReadAt(buffer, offset)
-	s.monitor.EndCall(call)
-	s.committer.pacer.observeRead(s.getUptime()-start, len(buffer))
+	g.tier.monitor.EndCall(call)
+	if g.tier.isBulk() {
+		s.bulk.readCount.Add(1)
+	} else {
+		s.committer.pacer.observeRead(s.getUptime()-start, len(buffer))
+	}
 	if count == len(buffer) {
 		return nil
 	}

@@ -11,8 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/storage/engine/indexdb"
 	"ecstore/internal/storage/engine/logrecord"
 )
 
@@ -24,7 +26,10 @@ const (
 // segment is one file of the log. Its ID has a counter in the upper half, which orders the log, and
 // a random lower half, so that the bytes of a fragment cannot imitate a group of a later segment.
 type segment struct {
-	id uint64
+	id   uint64
+	tier *tier
+	// output is the writer of a segment that a compaction has begun in this boot.
+	output *logWriter
 	// pinCount keeps the file open and prevents recycling. It rises from 0 only under segmentTable.mutex.
 	pinCount atomic.Int32
 	file     atomic.Pointer[vfs.File]
@@ -36,6 +41,8 @@ type segment struct {
 	// liveBytes is the length of the records that a key state or a blob refers to.
 	liveBytes int64
 	isActive  bool
+	// isUnsorted says that the segment may have live records that belong in the other tier. It is false if there is only one.
+	isUnsorted bool
 	// generation is that of the checkpoint that records the latest change.
 	generation generation
 	// readableUntil is the end of the grace period of the last record that was retired.
@@ -72,12 +79,25 @@ func (r *retiredBytes) getSum(now time.Duration) (byteCount int64) {
 	return byteCount
 }
 
+func (g *segment) getPath() string { return g.tier.getPath(g.id) }
+
+// putSegment stores the live bytes of g, and with a bulk tier whether it is sorted. It requires Store.mutex.
+func (c *checkpoint) putSegment(g *segment) {
+	c.value = c.value[:0]
+	if g.liveBytes != 0 {
+		c.value = codec.AppendUvarint(c.value, uint64(g.liveBytes))
+		if g.tier.store.bulk != nil && !g.isUnsorted {
+			c.value = codec.AppendBool(c.value, true)
+		}
+	}
+	c.Put(indexdb.FormatNumericKey(indexdb.TableSegment, g.id), c.value)
+}
+
 func (g *segment) unpin() { g.pinCount.Add(-1) }
 
 // segmentTable finds segments by ID for readers, and bounds the number of open files.
 type segmentTable struct {
-	fs        vfs.FS
-	directory string
+	fs vfs.FS
 
 	// mutex guards the maps. byID changes only under Store.mutex too, so either one permits reading it.
 	mutex sync.RWMutex
@@ -87,10 +107,6 @@ type segmentTable struct {
 	ids         map[uint32]uint64
 	open        map[*segment]struct{}
 	isClosed    bool
-}
-
-func (t *segmentTable) getPath(id uint64) string {
-	return t.fs.PathJoin(t.directory, diskio.FormatNumberedName(id, segmentSuffix))
 }
 
 func (t *segmentTable) add(g *segment) {
@@ -104,6 +120,16 @@ func (t *segmentTable) findID(counter uint32) uint64 {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.ids[counter]
+}
+
+// findTier returns nil if the segment has been recycled.
+func (t *segmentTable) findTier(id uint64) *tier {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if g := t.byID[id]; g != nil {
+		return g.tier
+	}
+	return nil
 }
 
 func (t *segmentTable) cloneIndex() map[uint64]*segment {
@@ -133,7 +159,7 @@ func (t *segmentTable) getFile(g *segment) (vfs.File, error) {
 	if file := g.file.Load(); file != nil {
 		return *file, nil
 	}
-	file, err := t.fs.Open(t.getPath(g.id))
+	file, err := t.fs.Open(g.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -146,6 +172,9 @@ func (t *segmentTable) getFile(g *segment) (vfs.File, error) {
 // attachFile makes file that of the pinned segment g, unless it has one, and returns the one in use.
 func (t *segmentTable) attachFile(g *segment, file vfs.File) (vfs.File, error) {
 	diskio.DisableAccessTimes(file)
+	if g.tier.isBulk() {
+		diskio.DisableReadAhead(file)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {

@@ -61,9 +61,9 @@ func compactAllSegments(t *testing.T, options Options, beforeCompaction func()) 
 	}
 	require.Equal(t, s.GetStats().LiveBytes, s.GetStats().CompactedBytes)
 	require.NoError(t, s.checkpointer.writeCheckpoint())
-	s.space.freeEmptySegments(0)
-	s.space.deleteFreeFiles(0)
-	require.NoError(t, diskio.SyncDirectory(s.fs, s.segments.directory))
+	s.primary.freeEmptySegments(0)
+	s.primary.deleteFreeFiles(0)
+	require.NoError(t, diskio.SyncDirectory(s.fs, s.primary.directory))
 	require.NoError(t, s.Close())
 }
 

@@ -16,7 +16,7 @@ type Stats struct {
 	CopyBytes int64
 	// DiskBytes is the size of the segments, and of the index and the state log at the last checkpoint.
 	DiskBytes int64
-	// CapacityBytes and AvailableBytes describe the file system, if it reports its usage.
+	// CapacityBytes and AvailableBytes describe the file system of Options.Directory, if it reports its usage.
 	CapacityBytes, AvailableBytes int64
 	// IsFull says that fragments get ErrNoSpace, and IsNearFull that they will after a tenth more data.
 	IsNearFull, IsFull bool
@@ -35,6 +35,20 @@ type Stats struct {
 	QueuedBytes                                 int64
 	// TableBytes is the memory of the key tables, which Options.CacheBytes does not bound.
 	TableBytes int64
+	// Flash is nil without a flash directory. LiveBytes and DiskBytes include its bytes.
+	Flash *FlashStats
+}
+
+// FlashStats describes the flash tier.
+type FlashStats struct {
+	// CapacityBytes is the quota, or less if its file system lacks the space for that.
+	CapacityBytes, AvailableBytes, LiveBytes int64
+	// BacklogBytes is the part of LiveBytes in segments whose large records have yet to move to the hard disk.
+	BacklogBytes int64
+	// UnsortedDiskBytes is the live bytes of the segments on the hard disk that may have small records.
+	UnsortedDiskBytes int64
+	// MovedBytes were copied to the hard disk, and PromotedBytes from it. Stats.CompactedBytes includes both.
+	MovedBytes, PromotedBytes int64
 }
 
 type counters struct {
@@ -71,8 +85,20 @@ func (s *Store) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats.KeyCount, stats.NeedsRepairCount = s.keyCounts[FilterAll], s.keyCounts[FilterNeedsRepair]
-	stats.ReclaimableCount, stats.LiveBytes, stats.CopyBytes = s.keyCounts[FilterReclaimable], s.space.liveBytes, s.copyBytes
-	stats.DiskBytes += s.space.fileBytes + s.space.getFreeFileBytes()
+	stats.ReclaimableCount, stats.CopyBytes = s.keyCounts[FilterReclaimable], s.copyBytes
+	for _, t := range s.listTiers() {
+		stats.LiveBytes += t.liveBytes
+		stats.DiskBytes += t.fileBytes + t.getFreeFileBytes()
+	}
+	if b := s.bulk; b != nil {
+		stats.Flash = &FlashStats{
+			CapacityBytes: disk.capacityBytes, AvailableBytes: disk.availableBytes, LiveBytes: s.primary.liveBytes, BacklogBytes: s.primary.unsortedBytes,
+			UnsortedDiskBytes: b.unsortedBytes, MovedBytes: b.movedBytes.Load(), PromotedBytes: b.promotedBytes.Load(),
+		}
+		hardDisk := b.capacity.disk.Load()
+		stats.CapacityBytes, stats.AvailableBytes = hardDisk.capacityBytes, hardDisk.availableBytes
+		stats.AreWritesFailing = stats.AreWritesFailing || b.isFailing.Load()
+	}
 	for g := range s.space.missing {
 		stats.MissingBytes += g.liveBytes
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"hash/maphash"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,10 +27,11 @@ import (
 // or a single-record fragment takes neither applyMutex nor Store.mutex.
 type Store struct {
 	// The fields of this block are immutable after Open.
-	options  Options
-	fs       vfs.FS
+	options Options
+	fs      vfs.FS
+	// root is the flash directory, if there is one.
 	root     diskio.Directory
-	lock     io.Closer
+	locks    directoryLocks
 	opened   time.Time
 	recovery Recovery
 	// earlierBoots has the last checkpointed sequence of each earlier boot.
@@ -57,7 +57,10 @@ type Store struct {
 	// mutex serializes all changes of the in-memory state, and guards appliedState and space.
 	mutex sync.Mutex
 	appliedState
-	space spaceAccount
+	space   spaceAccount
+	primary tier
+	// bulk is nil without a flash directory.
+	bulk *bulkTier
 
 	format             atomic.Uint32
 	lastSegmentCounter atomic.Uint32
@@ -91,7 +94,7 @@ func newStore(options Options, root diskio.Directory) *Store {
 		options: options, fs: options.FS, root: root, opened: time.Now(),
 		cache: newKeyCache(entryBytes), states: statelog.NewIndex(diskio.Directory{FS: root.FS, Path: root.GetPath(stateDirectoryName)}, options.PartitionCount, options.SegmentBytes),
 		segments: segmentTable{
-			fs: options.FS, directory: root.GetPath(segmentDirectoryName),
+			fs:   options.FS,
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
@@ -107,12 +110,16 @@ func newStore(options Options, root diskio.Directory) *Store {
 		closing: make(chan struct{}), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.opener = &opener{store: s, salvaged: make(map[logrecord.BlobID]*salvagedBlob)}
-	s.space = spaceAccount{store: s, empty: make(map[*segment]struct{}), missing: make(map[*segment]bool)}
+	s.space = spaceAccount{store: s, missing: make(map[*segment]bool)}
 	s.watchdog = watchdog{store: s, failures: make(chan error, 1), listingDue: newSignal()}
-	s.compactor = compactor{store: s, output: logWriter{previous: logrecord.NoPredecessor}, wakeup: newSignal()}
+	s.primary.segmentBytes, s.primary.groupBytes = options.SegmentBytes, compactionGroupBytes
+	s.primary.initialize(s, root.Path, &s.capacity, s.states.Log.Monitor)
+	s.compactor.initialize(&s.primary)
+	if options.FlashDirectory != "" {
+		s.bulk = newBulkTier(s)
+	}
 	s.committer.initialize(s)
 	s.checkpointer.initialize(s, entryBytes*5/8)
-	s.capacity.initialize(s)
 	s.index = indexdb.New(indexdb.Options{
 		FS: options.FS, Directory: root.GetPath(indexDirectoryName), CacheBytes: indexCacheBytes / heapFactor, Logger: options.Logger,
 		OnDamage: s.watchdog.handleIndexDamage, CheckDirectory: s.watchdog.checkDirectory,
@@ -124,13 +131,13 @@ func newStore(options Options, root diskio.Directory) *Store {
 
 func (s *Store) start() {
 	s.startWriters()
-	s.background.Go(s.compactor.run)
+	s.startCompactors()
 }
 
 // startWriters starts the goroutines that make changes durable.
 func (s *Store) startWriters() {
 	s.measureIndex()
-	s.capacity.checkFreeSpace()
+	s.measureTiers()
 	s.background.Go(s.committer.run)
 	s.background.Go(s.checkpointer.run)
 	s.background.Go(s.runSnapshotWriter)
@@ -151,7 +158,7 @@ func (s *Store) Close() error {
 	s.background.Wait()
 	err := s.checkpointer.writeCheckpoint()
 	s.closeFiles()
-	return errors.Join(err, s.lock.Close())
+	return errors.Join(err, s.locks.release())
 }
 
 func (s *Store) closeFiles() {

@@ -172,7 +172,7 @@ func TestDirectoryIsLockedAndVersioned(t *testing.T) {
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
 	require.NoError(t, s.root.RemoveFile(formatFileName))
-	require.NoError(t, vfs.Default.MkdirAll(s.segments.getPath(1), 0o700))
+	require.NoError(t, vfs.Default.MkdirAll(s.primary.getPath(1), 0o700))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
 }
@@ -226,7 +226,7 @@ func TestRetiredFragmentStaysReadableForGracePeriod(t *testing.T) {
 	}
 	first := findFragments(t, s, "key", 1)[0]
 	s.retired.expire(2 * time.Hour)
-	s.space.freeEmptySegments(2 * time.Hour)
+	s.primary.freeEmptySegments(2 * time.Hour)
 	require.Empty(t, findFragments(t, s, "key", 1))
 	_, err := s.ReadFragment(nil, "key", &first)
 	require.ErrorIs(t, err, ErrNotFound)

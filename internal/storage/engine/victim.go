@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
+	"slices"
 	"time"
 
 	"ecstore/internal/storage/engine/diskio"
@@ -29,6 +29,10 @@ const (
 	// minVictimGarbageBytes exceeds the padding that the copies get, so every compaction gains space.
 	minVictimGarbageBytes = 3 * diskio.BlockBytes
 	victimSampleCount     = 1024
+	// maxVictimCount bounds the segments that one compaction keeps pinned.
+	maxVictimCount = 8
+	// A flash tier requests a checkpoint when that would free 1/pendingFlashDivisor of it.
+	pendingFlashDivisor = 16
 	// damagedSegmentDelay postpones a segment with unreadable live records, which only repair removes.
 	damagedSegmentDelay = 10 * time.Minute
 )
@@ -36,16 +40,16 @@ const (
 // chooseVictim returns the emptiest of a sample of the segments, or nil if there is little garbage or
 // no space for the copies. isPostponed says that a segment was passed over because its compaction has failed.
 func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segment, isPostponed bool) {
-	s := co.store
-	disk := s.capacity.disk.Load()
+	s, t := co.store, co.tier
+	disk := t.capacity.disk.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	share, isDue := co.getGarbageShare(now, disk, isIdle)
 	if !isDue {
 		return nil, false
 	}
-	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, s.capacity.getUnclaimedBytes()-disk.compactionFloor
-	for _, g := range s.segments.byID {
+	lowest, sampleCount, maxCopiedBytes := 1/(1+victimShareFactor*share), 0, t.capacity.getUnclaimedBytes()-disk.compactionFloor
+	for g := range t.segments {
 		sampleCount++
 		if sampleCount > victimSampleCount && victim != nil {
 			break
@@ -53,7 +57,7 @@ func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segme
 		copiedBytes := g.getCopiedBytes(now, disk.isLow)
 		utilization := float64(copiedBytes) / float64(g.fileBytes)
 		switch {
-		case g.isActive && !isIdle, !g.isActive && copiedBytes == 0, copiedBytes > maxCopiedBytes:
+		case g.isActive && (!isIdle || g.output != nil && g.output != &co.output), !g.isActive && copiedBytes == 0, copiedBytes > maxCopiedBytes:
 		case g.fileBytes-copiedBytes < minVictimGarbageBytes || utilization >= lowest || s.space.missing[g]:
 		case g.nextCompaction > now:
 			isPostponed = true
@@ -62,6 +66,28 @@ func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segme
 		}
 	}
 	return victim, isPostponed
+}
+
+// findOldestSegments returns the oldest of a sample of candidates that can be compacted, until they have targetBytes of live
+// records. It requires Store.mutex.
+func (t *tier) findOldestSegments(candidates map[*segment]struct{}, now time.Duration, targetBytes int64) []*segment {
+	var sample []*segment
+	for g := range candidates {
+		if len(sample) == victimSampleCount {
+			break
+		}
+		if !g.isActive && g.liveBytes != 0 && g.nextCompaction <= now && !t.store.space.missing[g] {
+			sample = append(sample, g)
+		}
+	}
+	slices.SortFunc(sample, func(a, b *segment) int { return cmp.Compare(a.id, b.id) })
+	for index, g := range sample {
+		targetBytes -= g.liveBytes
+		if targetBytes <= 0 || index+1 == maxVictimCount {
+			return sample[:index+1]
+		}
+	}
+	return sample
 }
 
 // getCopiedBytes returns what a compaction of g would write. It requires Store.mutex.
@@ -76,9 +102,9 @@ func (g *segment) getCopiedBytes(now time.Duration, copiesRetired bool) int64 {
 // consumes space until a checkpoint frees its victims, so with little space it requests one and waits.
 // It requires Store.mutex.
 func (co *compactor) getGarbageShare(now time.Duration, disk *diskSpace, isIdle bool) (share float64, isDue bool) {
-	s := co.store
-	garbageBytes, pendingBytes, spareBytes := s.space.fileBytes-s.space.liveBytes, int64(0), s.capacity.spareBytes.Load()
-	for g := range s.space.empty {
+	s, t := co.store, co.tier
+	garbageBytes, pendingBytes, spareBytes := t.fileBytes-t.liveBytes, int64(0), t.capacity.spareBytes.Load()
+	for g := range t.empty {
 		if g.getCopiedBytes(now, disk.isLow) == 0 {
 			garbageBytes -= g.fileBytes
 		}
@@ -86,23 +112,28 @@ func (co *compactor) getGarbageShare(now time.Duration, disk *diskSpace, isIdle 
 			pendingBytes += g.fileBytes
 		}
 	}
+	if t.isFlash() && pendingBytes > disk.capacityBytes/pendingFlashDivisor {
+		s.checkpointer.due.notify()
+	}
 	if pendingBytes != 0 && spareBytes < disk.headroomBytes*3/4 {
 		s.checkpointer.due.notify()
 		if spareBytes < disk.headroomBytes/2 {
 			return 0, false
 		}
 	}
-	churnBytes := min(churnFactor*co.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, s.space.liveBytes)
-	share, allowance := busyGarbageShare, busyAllowanceFactor*s.options.SegmentBytes+churnBytes
+	churnBytes := min(churnFactor*co.activity.getRecentBytes(), disk.availableBytes/freeSpaceDivisor, t.liveBytes)
+	share, allowance := busyGarbageShare, busyAllowanceFactor*t.segmentBytes+churnBytes
 	switch {
-	case s.capacity.getUnclaimedBytes() < disk.getFloor(classRequired):
+	case t.capacity.getUnclaimedBytes() < disk.getFloor(classRequired):
 		return reserveGarbageShare, true
 	case spareBytes+pendingBytes < disk.headroomBytes:
 		share, allowance = minGarbageShare, 0
+	case t.isBulk() && !disk.isLow:
+		share, allowance = bulkGarbageShare, t.segmentBytes
 	case isIdle || disk.isLow:
-		share, allowance = idleGarbageShare, min(s.options.SegmentBytes, idleAllowanceBytes)
+		share, allowance = idleGarbageShare, min(t.segmentBytes, idleAllowanceBytes)
 	}
-	return share, garbageBytes > int64(share*float64(s.space.liveBytes))+allowance
+	return share, garbageBytes > int64(share*float64(t.liveBytes))+allowance
 }
 
 // requestSeal returns once the committer has sealed the active segment.
@@ -116,9 +147,9 @@ func (s *Store) requestSeal() error {
 
 // compactSegment copies the live records of g, after which g is empty.
 func (co *compactor) compactSegment(g *segment) error {
-	s := co.store
+	s, capacity := co.store, co.tier.capacity
 	s.mutex.Lock()
-	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), s.capacity.disk.Load().isLow)
+	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), capacity.disk.Load().isLow)
 	s.mutex.Unlock()
 	if g == co.output.active {
 		s.sealSegment(&co.output)
@@ -127,21 +158,8 @@ func (co *compactor) compactSegment(g *segment) error {
 	if isActive {
 		return s.requestSeal()
 	}
-	s.capacity.victimBytes.Store(copiedBytes)
-	defer s.capacity.victimBytes.Store(0)
-	c := compaction{store: s, slice: s.beginTimeSlice(), copiesRetired: s.capacity.disk.Load().isLow}
-	err := errors.Join(c.copyLiveRecords(g), c.flush())
-	if err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if g.liveBytes != 0 {
-		g.nextCompaction = s.getUptime() + damagedSegmentDelay
-		return errors.Join(err, fmt.Errorf("%w: segment=%016x has unreadable live_bytes=%d", ErrCorrupt, g.id, g.liveBytes))
-	}
-	if c.copiesRetired {
-		g.readableUntil = 0
-	}
-	return nil
+	capacity.victimBytes.Store(copiedBytes)
+	defer capacity.victimBytes.Store(0)
+	c := compaction{store: s, slice: s.beginTimeSlice(), output: &co.output, copiesRetired: capacity.disk.Load().isLow}
+	return c.compactSegments(g)
 }

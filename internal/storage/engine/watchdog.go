@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/logrecord"
 )
 
@@ -60,11 +59,13 @@ func (w *watchdog) forwardFailure() {
 	}
 }
 
-// checkDirectory stops the store if its directory has vanished. Only otherwise is a missing file damage.
+// checkDirectory stops the store if one of its directories has vanished. Only otherwise is a missing file damage.
 func (w *watchdog) checkDirectory() error {
 	s := w.store
-	if _, err := s.fs.Stat(s.segments.directory); errors.Is(err, fs.ErrNotExist) {
-		w.stop(fmt.Errorf("%w: path=%q was unmounted, renamed or deleted", ErrDirectoryMissing, s.segments.directory))
+	for _, t := range s.listTiers() {
+		if _, err := s.fs.Stat(t.directory); errors.Is(err, fs.ErrNotExist) {
+			w.stop(fmt.Errorf("%w: path=%q was unmounted, renamed or deleted", ErrDirectoryMissing, t.directory))
+		}
 	}
 	return w.getFailure()
 }
@@ -95,7 +96,7 @@ func (w *watchdog) run() {
 		if tickCount%intervalsPerListing == 0 {
 			needsMarking = w.findMissingSegments() || needsMarking
 		}
-		s.capacity.checkFreeSpace()
+		s.measureTiers()
 		if needsMarking {
 			err := s.visitFragments("", w.markIfMissing)
 			needsMarking = err != nil
@@ -117,13 +118,13 @@ func (w *watchdog) run() {
 func (w *watchdog) findMissingSegments() (isFound bool) {
 	s := w.store
 	unlisted := s.segments.cloneIndex()
-	names, err := s.fs.List(s.segments.directory)
-	if err != nil {
-		s.logFailure("cannot list the segments", err)
-		return false
-	}
-	for _, name := range names {
-		if id, isSegment := diskio.ParseNumberedName(name, segmentSuffix); isSegment {
+	for _, t := range s.listTiers() {
+		ids, err := t.listFiles()
+		if err != nil {
+			s.logFailure("cannot list the segments", err)
+			return false
+		}
+		for _, id := range ids {
 			delete(unlisted, id)
 		}
 	}

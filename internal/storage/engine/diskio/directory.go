@@ -55,9 +55,12 @@ func (d Directory) ReadFile(name string) (content string, exists bool, err error
 	return string(data), true, errors.Join(err, file.Close())
 }
 
+// TemporarySuffix ends the name of a file that WriteFile has yet to rename.
+const TemporarySuffix = ".tmp"
+
 // WriteFile replaces a file atomically and durably.
 func (d Directory) WriteFile(name, content string) error {
-	temporaryPath := d.GetPath(name + ".tmp")
+	temporaryPath := d.GetPath(name + TemporarySuffix)
 	file, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -89,6 +92,29 @@ func (d Directory) MoveDirectory(source, destination string) error {
 		return nil
 	}
 	return err
+}
+
+// CopyTree copies a file or a directory, and syncs everything but the parent of destination. It skips a missing source.
+func CopyTree(fileSystem vfs.FS, source, destination string) error {
+	info, err := fileSystem.Stat(source)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return vfs.Copy(fileSystem, source, destination)
+	}
+	names, err := fileSystem.List(source)
+	if err := errors.Join(err, fileSystem.MkdirAll(destination, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := CopyTree(fileSystem, fileSystem.PathJoin(source, name), fileSystem.PathJoin(destination, name)); err != nil {
+			return err
+		}
+	}
+	return SyncDirectory(fileSystem, destination)
 }
 
 func FormatNumberedName(number uint64, suffix string) string {

@@ -35,6 +35,13 @@ func DisableAccessTimes(file vfs.File) {
 	}
 }
 
+// DisableReadAhead makes each read take only its own range from the disk.
+func DisableReadAhead(file vfs.File) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM)
+	}
+}
+
 // startWriteback is a hint that does not wait. The following fdatasync reports any error.
 func startWriteback(file vfs.File, offset, length int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

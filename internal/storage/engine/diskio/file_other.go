@@ -11,6 +11,8 @@ import (
 // readCached reads nothing, because only Linux has a non-blocking read of regular files.
 func readCached(*vfs.File, uintptr, []byte, int64) int { return 0 }
 
+func DisableReadAhead(vfs.File) {}
+
 func DisableAccessTimes(vfs.File) {}
 
 func startWriteback(vfs.File, int64, int64) {}

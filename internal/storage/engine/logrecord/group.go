@@ -80,10 +80,15 @@ type GroupReader struct {
 // Read returns length bytes at offset, or fewer at the end of the file. It invalidates earlier results.
 func (r *GroupReader) Read(offset, length uint32) ([]byte, error) {
 	if offset < r.windowOffset || int(offset-r.windowOffset+length) > len(r.Window) {
-		size := int(max(length, searchBytes))
-		r.Window, r.windowOffset = slices.Grow(r.Window[:0], size)[:size], offset
-		count, err := r.File.ReadAt(r.Window, int64(offset))
-		r.Window = r.Window[:count]
+		// The read continues the previous one, and includes the next header, so that a hard disk need not seek backwards.
+		keptCount := 0
+		if offset >= r.windowOffset && int(offset-r.windowOffset) < len(r.Window) {
+			keptCount = copy(r.Window, r.Window[offset-r.windowOffset:])
+		}
+		size := int(max(length+2*diskio.BlockBytes, searchBytes))
+		r.Window, r.windowOffset = slices.Grow(r.Window[:keptCount], size-keptCount)[:size], offset
+		count, err := r.File.ReadAt(r.Window[keptCount:], int64(offset)+int64(keptCount))
+		r.Window = r.Window[:keptCount+count]
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("read segment=%016x at offset=%d: %w", r.Segment, offset, err)
 		}
@@ -128,6 +133,15 @@ func (r *GroupReader) FindGroup(offset uint32) (header GroupHeader, isFound bool
 		}
 	}
 	return GroupHeader{}, false, nil
+}
+
+// ReadGroup is FindGroup that also returns the bytes of the group.
+func (r *GroupReader) ReadGroup(offset uint32) (header GroupHeader, group []byte, isFound bool, err error) {
+	header, isFound, err = r.FindGroup(offset)
+	if isFound {
+		group, err = r.Read(header.Start.Offset, header.Length)
+	}
+	return header, group, isFound, err
 }
 
 // measureRecords returns the length of the consecutive valid records from start on.
