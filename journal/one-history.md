@@ -72,9 +72,18 @@ are lost. `--majority-lost` answers that. These runbooks ran on real processes, 
 
 A false confirmation of `--majority-lost` can fork the history, and so can a restore on copies of most disks.
 
-One more case is a [known issue](../docs/known-issues.md#an-acknowledged-change-is-lost). A control plane commits versions that only a minority receives, and is then replaced by a copy
-of its directory at the majority's version. If it acknowledges a reversible change, such as an address, before that minority returns,
-the minority's higher version can undo it. Membership pauses when that happens. `TestKnownIssueMinorityUndoesANodeUpdateAfterARollback` shows it.
+## A minority with a higher version
 
-No small fix is known, because nothing that the command can reach shows the rollback. The merge would have to know which of two maps was
-acknowledged later, for example from a generation that each new leader begins on a majority. That was not built.
+A second reader (a model) found one more case. A control plane commits versions that only a minority receives, and is then replaced by a copy
+of its directory at the majority's version. If it acknowledged a reversible change, such as an address, before that minority returned,
+the minority's higher version undid it. Nothing that the command can reach shows the rollback, so the merge must know which map was acknowledged later.
+
+| Option | Result |
+|---|---|
+| A wall-clock time on each node's fields | Not built. A wrong clock brings the loss back. |
+| A ballot that the servers promise before the commit | Not built. It needs a new stored value and a new message. |
+| A counter that each command raises once | It ties with the failed command on the minority. |
+| A counter that rises by 1 only after a majority has stored it, and twice before a success | Chosen. No map is more than 1 ahead of the majority, so two steps pass every failed command. Repeated failures cannot raise it further. |
+
+A command now publishes three maps instead of one, of which two are deltas of a few bytes, and makes two more synced writes on a majority.
+A restore fetches the whole map from every server, since a lower version can have the later command. `TestMinorityUndoesNoNodeUpdateAfterARollback` failed before.

@@ -74,7 +74,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	defer client.Close()
 	cluster := coordinator.NewCluster(coordinator.Config{Client: client, GetMap: p.control.GetMap, Timing: protocol.DefaultTiming})
 	store := proxy.New(proxy.Config{
-		Cluster: cluster, CacheBytes: int64(f.cacheSize), SpoolDirectory: p.directory,
+		Cluster: cluster, CacheBytes: int64(f.cacheSize), SpoolDirectory: p.directory, MayHaveUnreservedChanges: p.control.MayHaveUnreservedChanges,
 		Now: p.faults.Now, Logger: slog.Default(), Registerer: p.metrics,
 	})
 	heap.WatchHeadroom(ctx, store.AdjustCache)

@@ -217,6 +217,18 @@ func (d Database) ReadSettings(ctx context.Context) (*Settings, error) {
 	return DecodeJSON[Settings]([]byte(SettingsKey), value)
 }
 
+// UpdateSettings applies update atomically and returns the result.
+func (d Database) UpdateSettings(ctx context.Context, update func(*Settings)) (settings *Settings, err error) {
+	_, err = d.UpdateValue(ctx, SettingsKey, ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
+		if settings, err = DecodeJSON[Settings]([]byte(SettingsKey), value); err != nil {
+			return nil, err
+		}
+		update(settings)
+		return []clientv3.Op{clientv3.OpPut(SettingsKey, EncodeJSON(settings))}, nil
+	})
+	return settings, err
+}
+
 // TouchCatalog must be part of every transaction that changes a bucket or an access key.
 func TouchCatalog() clientv3.Op { return clientv3.OpPut(CatalogRevisionKey, "") }
 

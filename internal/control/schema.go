@@ -62,8 +62,6 @@ const (
 	RegistrationPrefix = "/v1/registrations/"
 	// OldClientPrefix holds, for each control member and server, the name of an old process that has recently used it.
 	OldClientPrefix = "/v1/old-clients/"
-	// UpgradeRepairKey exists from the rise to cluster version 3 until repair has resolved the failed changes of versions 1 and 2.
-	UpgradeRepairKey = "/v1/upgrade-repair"
 	// DeletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
 	// these keys, because a restore can revive a bucket.
 	DeletedBucketPrefix = "/v1/deleted-buckets/"
@@ -100,6 +98,9 @@ type Settings struct {
 	DeadServerTimeout time.Duration `json:"dead_server_timeout"`
 	// MembershipPaused is set from a restore, or the discovery of an outdated control plane, until Operator.ResumeMembership.
 	MembershipPaused bool `json:"membership_paused"`
+	// AwaitsUpgradeRepair is set from before the rise to cluster version 3 until repair has resolved the failed changes of
+	// versions 1 and 2. It is a setting so that caches and backups have it.
+	AwaitsUpgradeRepair bool `json:"awaits_upgrade_repair,omitempty"`
 }
 
 // DefaultSettings are the settings of a new cluster.

@@ -15,7 +15,7 @@ import (
 // An encoded map is the difference from a base map; a full map is the difference from an empty one.
 // Numbers are uvarints and strings have a length prefix:
 //
-//	format, base version, version, cluster ID, node count, partition count,
+//	format, base version, version, cluster ID, command sequence (from format 4), node count, partition count,
 //	count, changed nodes; count, changed partitions; count, all moves; CRC-32 (4 bytes)
 //
 // The format is the cluster version.
@@ -36,6 +36,9 @@ func (m *Map) Encode() []byte { return m.EncodeDelta(&Map{}) }
 func (m *Map) EncodeDelta(base *Map) []byte {
 	data := appendNumbers(nil, uint64(m.ClusterVersion), base.Version, m.Version)
 	data = appendStrings(data, m.ClusterID)
+	if m.ClusterVersion >= format.Version4 {
+		data = appendNumbers(data, m.CommandSequence)
+	}
 	data = appendNumbers(data, uint64(len(m.Nodes)), uint64(len(m.Partitions)))
 	data = appendChanges(data, base.Nodes, m.Nodes, m.appendNode)
 	data = appendChanges(data, base.Partitions, m.Partitions, m.appendAssignment)
@@ -124,6 +127,9 @@ func ApplyDelta(base *Map, data []byte) (*Map, error) {
 	m := &Map{Version: d.readNumber(math.MaxUint64), ClusterID: d.readString(), ClusterVersion: d.version}
 	if baseVersion != base.Version || (baseVersion != 0 && m.ClusterID != base.ClusterID) {
 		return nil, ErrBaseMismatch
+	}
+	if d.version >= format.Version4 {
+		m.CommandSequence = d.readNumber(math.MaxUint64)
 	}
 	m.Nodes = make([]Node, d.readNumber(uint64(len(base.Nodes)+length)))
 	m.Partitions = make([]protocol.Assignment, d.readNumber(uint64(len(base.Partitions)+length)))

@@ -86,6 +86,9 @@ type Map struct {
 	ClusterID string
 	// ClusterVersion is the highest version of the formats that processes may write. It never decreases.
 	ClusterVersion format.Version
+	// CommandSequence orders the maps of one generation before Version does. It rises by 1 only after a majority of the servers has
+	// stored its previous value, and twice before a command reports success. It is 0 below format 4.
+	CommandSequence uint64
 	// Nodes holds every node that was ever added. Nodes[i].ID is i+1.
 	Nodes []Node
 	// Partitions is indexed by protocol.PartitionID. Its length never changes.
@@ -180,19 +183,20 @@ func (m *Map) GetMaxRelativeLoad() float64 {
 // Clone returns a copy that shares no mutable memory with m.
 func (m *Map) Clone() *Map {
 	return &Map{
-		Version:        m.Version,
-		ClusterID:      m.ClusterID,
-		ClusterVersion: m.ClusterVersion,
-		Nodes:          slices.Clone(m.Nodes),
-		Partitions:     slices.Clone(m.Partitions),
-		Moves:          slices.Clone(m.Moves),
+		Version:         m.Version,
+		ClusterID:       m.ClusterID,
+		ClusterVersion:  m.ClusterVersion,
+		CommandSequence: m.CommandSequence,
+		Nodes:           slices.Clone(m.Nodes),
+		Partitions:      slices.Clone(m.Partitions),
+		Moves:           slices.Clone(m.Moves),
 	}
 }
 
-// HasSameContent reports whether the maps have equal cluster versions, nodes, partitions and moves.
+// HasSameContent reports whether the maps have equal cluster versions, command sequences, nodes, partitions and moves.
 func (m *Map) HasSameContent(other *Map) bool {
 	return slices.Equal(m.Nodes, other.Nodes) && slices.EqualFunc(m.Partitions, other.Partitions, protocol.Assignment.Equal) &&
-		slices.Equal(m.Moves, other.Moves) && m.ClusterVersion == other.ClusterVersion
+		slices.Equal(m.Moves, other.Moves) && m.ClusterVersion == other.ClusterVersion && m.CommandSequence == other.CommandSequence
 }
 
 // Validate checks the invariants on which users of a map rely.

@@ -15,6 +15,7 @@ func (m *Map) IsExcludedBy(other *Map) bool {
 }
 
 // MergeMaps returns a copy of the later of two maps of one cluster, with the progress of the other. It prefers current if neither is later.
+// If the earlier map has the higher version, the result exceeds that, because a process adopts only higher versions.
 func MergeMaps(offered, current *Map) *Map {
 	later, earlier := current, offered
 	if offered.isLaterThan(current) {
@@ -23,14 +24,20 @@ func MergeMaps(offered, current *Map) *Map {
 	merged := later.Clone()
 	if !earlier.IsExcludedBy(later) {
 		merged.MergeProgress(earlier)
+		if earlier.Version > later.Version {
+			merged.Version = earlier.Version + 1
+		}
 	}
 	return merged
 }
 
-// isLaterThan lets later epochs suffice within a generation, because an outdated control plane may have raised the version of other.
+// isLaterThan lets a later command, or else later epochs, suffice within a generation, because an outdated control plane may have raised the version of other.
 func (m *Map) isLaterThan(other *Map) bool {
 	if m.IsExcludedBy(other) || other.IsExcludedBy(m) {
 		return other.IsExcludedBy(m)
+	}
+	if m.GetGeneration() == other.GetGeneration() && m.CommandSequence != other.CommandSequence {
+		return m.CommandSequence > other.CommandSequence
 	}
 	return m.Version > other.Version || m.GetGeneration() == other.GetGeneration() && m.hasHigherEpoch(other) && !other.hasHigherEpoch(m)
 }

@@ -40,9 +40,11 @@ type Config struct {
 	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
 	SpoolDirectory string
 	// Now is the wall clock. It only checks the servers' clocks, which date the changes.
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Now func() time.Time
+	// MayHaveUnreservedChanges, if not nil, returns change.Origin.MayMeetUnreserved.
+	MayHaveUnreservedChanges func() bool
+	Logger                   *slog.Logger
+	Registerer               prometheus.Registerer
 }
 
 // Proxy implements object.Store.
@@ -54,6 +56,8 @@ type Proxy struct {
 	stripes *transfer.StripeCache
 	metrics *metrics
 	lister  *listing.Lister
+	// mayHaveUnreservedChanges may be nil.
+	mayHaveUnreservedChanges func() bool
 
 	streamBudget, inlineBudget       *transfer.Budget
 	assemblyBudget                   *transfer.AssemblyBudget
@@ -73,7 +77,7 @@ var _ object.Store = (*Proxy)(nil)
 // New returns a Proxy.
 func New(config Config) *Proxy {
 	p := &Proxy{
-		cluster: config.Cluster, now: config.Now, logger: config.Logger,
+		cluster: config.Cluster, now: config.Now, logger: config.Logger, mayHaveUnreservedChanges: config.MayHaveUnreservedChanges,
 		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
 		metrics: newMetrics(config.Registerer),
 	}

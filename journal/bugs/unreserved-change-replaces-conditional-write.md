@@ -20,6 +20,6 @@ The leader therefore holds a cluster that it has raised to version 3 until each 
 
 **Cost.** An offline upgrade from version 1 or 2 reaches version 4 only after repair, and an unreadable object holds it until that is overwritten or deleted. The first rule loses no acknowledged write, because it acts only on a version that the votes prove uncommitted, and every new timestamp exceeds the time of the conditional version.
 
-**What remains.** Both rules rely on the clocks, as all ordering of failed changes did at version 2. A failed change with a timestamp in the future is not fenced, and also replaces an unconditional write. That is a known issue, because refusing writes until repair ends would prevent it. `TestKnownIssueFailedChangeOfVersion2FromFastClocksReplacesALaterPut` shows it, and the upgrade guide says how to avoid it.
+**Wrong clocks.** Both rules rely on the clocks, as all ordering of failed changes did at version 2. A failed change with a timestamp in the future was not fenced, and also replaced an unconditional write. During the wait for repair, a change therefore needs a reply from all 14 slots, and counts every reported state as reserved. The rule sits where each change takes its time from the servers, so it covers all kinds. A server that is down then blocks the changes of its partitions until it is started or replaced, which is much shorter than its rebuild. Refusing all writes would also have kept the operator from overwriting an unreadable object, which holds the upgrade.
 
 **Tests.** `TestVersion4FollowsTheRepairOfVersion2` and those in `sim/unreserved_test.go`.

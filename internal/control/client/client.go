@@ -179,6 +179,12 @@ func (c *Client) GetClusterVersion() format.Version { return c.GetMap().ClusterV
 // GetSettings returns the newest known settings.
 func (c *Client) GetSettings() control.Settings { return c.State.Load().Settings }
 
+// MayHaveUnreservedChanges reports whether a server may still have a change that failed below cluster version 3.
+func (c *Client) MayHaveUnreservedChanges() bool {
+	current := c.State.Load()
+	return current.Settings.AwaitsUpgradeRepair && current.ClusterMap.ClusterVersion < format.Version4
+}
+
 // Subscribe returns a channel that receives a value after the map, the settings or the catalog may
 // have changed. Changes coalesce, so a subscriber can miss intermediate versions.
 func (c *Client) Subscribe() (changes <-chan struct{}, unsubscribe func()) {

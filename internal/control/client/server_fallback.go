@@ -68,6 +68,8 @@ func (c *Client) AdoptLaterMap(fetched *placement.Map) {
 		if s.ClusterMap.IsExcludedBy(fetched) {
 			s.DiscardCatalog()
 		}
+		// The settings that follow a rise from version 1 or 2 come only from the control plane.
+		s.Settings.AwaitsUpgradeRepair = s.Settings.AwaitsUpgradeRepair || !s.ClusterMap.ClusterVersion.IsOperational()
 		s.ClusterMap = fetched
 		return isLater
 	})

@@ -149,11 +149,10 @@ func (c *Client) ReconcileMap(remote control.MapIdentity) (*placement.Map, error
 		stored, err := placement.Decode(value)
 		if err != nil {
 			return nil, err
-		} else {
-			newest = placement.MergeMaps(local, stored)
-			if newest.Version == stored.Version && newest.HasSameContent(stored) {
-				return nil, nil
-			}
+		}
+		newest = placement.MergeMaps(local, stored)
+		if newest.Version == stored.Version && newest.HasSameContent(stored) {
+			return nil, nil
 		}
 		slog.Warn("uploading the local map to a restored or outdated control plane", "map_version", local.Version, "restored_version", stored.Version)
 		newest.Version = max(local.Version, stored.Version+1)

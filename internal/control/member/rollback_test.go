@@ -1,26 +1,32 @@
 package member
 
 import (
+	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/testutil/knownissue"
+	"ecstore/internal/placement"
 )
 
 // The majority has the map of the old directory, so nothing shows the command that the control plane is outdated.
-func TestKnownIssueMinorityUndoesANodeUpdateAfterARollback(t *testing.T) {
+func TestMinorityUndoesNoNodeUpdateAfterARollback(t *testing.T) {
 	t.Parallel()
 	c, ctx := startRestorableCluster(t), t.Context()
 	minority, majority := c.servers[:3], c.servers[3:]
 	oldDirectory := c.control.copyState()
 	c.stopServers(majority)
 	// UpdateNodes is the commit of a command that loses its majority afterwards, and is therefore not acknowledged.
-	for _, address := range []string{"first.invalid:1", "second.invalid:1"} {
-		_, err := c.control.UpdateNodes(ctx, newAdminAddressUpdate(minority[0].node.Name, address).ApplyToMap)
+	for index := range 5 {
+		_, err := c.control.UpdateNodes(ctx, newAdminAddressUpdate(minority[0].node.Name, fmt.Sprintf("failed-%d.invalid:1", index)).ApplyToMap)
 		require.NoError(t, err)
 	}
+	// The majority has the present sequence, so a command may have raised it once.
+	_, err := c.control.UpdateMap(ctx, func(m *placement.Map) error {
+		m.CommandSequence++
+		return nil
+	})
+	require.NoError(t, err)
 	minorityVersion := c.readMap().Version
 	for _, server := range minority {
 		waitUntil(t, "the minority's map", func() bool { return server.client.GetMap().Version >= minorityVersion })
@@ -37,9 +43,10 @@ func TestKnownIssueMinorityUndoesANodeUpdateAfterARollback(t *testing.T) {
 
 	c.startServers(minority)
 	waitUntil(t, "the upload of the minority's map", func() bool { return c.readMap().Version >= minorityVersion })
-	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, expectedAddress, c.readMap().FindNode(name).AdminAddress)
-	})
+	require.Equal(t, expectedAddress, c.readMap().FindNode(name).AdminAddress)
+	for _, server := range minority {
+		waitUntil(t, "the acknowledged address on the minority", func() bool { return server.client.GetMap().FindNode(name).AdminAddress == expectedAddress })
+	}
 	_, err = c.control.ChangeNodes(ctx, newAdminAddressUpdate(name, expectedAddress))
 	require.ErrorContains(t, err, "paused")
 }

@@ -92,13 +92,13 @@ func (u *upgrader) advanceUpgrade(ctx context.Context, status operator.UpgradeSt
 		return err
 	case len(oldProxies) > 0:
 		return u.removeStoppedProxies(ctx, oldProxies)
+	case status.ClusterVersion < format.Version3 && !status.AwaitsRepair:
+		// Every process thus has the setting well before it has a map of version 3.
+		return u.setAwaitsRepair(ctx, true)
 	case status.RequiredVersion < format.Latest:
 		slog.Info("every process is upgraded; refusing older ones", "required_version", format.Latest)
 		_, err = u.Commit(ctx, nil, control.PutMaximum(control.VersionKey, uint64(format.Latest)))
 	case status.ClusterVersion < format.Version3:
-		if _, err := u.Commit(ctx, nil, clientv3.OpPut(control.UpgradeRepairKey, "")); err != nil {
-			return err
-		}
 		return u.raiseClusterVersion(ctx, format.Version3)
 	case status.AwaitsRepair:
 		return u.checkRepair(ctx)

@@ -3,8 +3,6 @@ package member
 import (
 	"context"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
@@ -13,9 +11,10 @@ import (
 
 // A change that failed at cluster version 1 or 2 has no reservation. At version 4 a conditional write cannot know of it while the
 // servers with its marker are down, and a later restart of the others can commit it above that write. The fences of version 3
-// prevent that, so the cluster stays at version 3 until no such marker is left.
+// prevent that, so the cluster stays at version 3 until no such marker is left. Meanwhile each change needs
+// a reply from all 14 slots, because the marker may also have a timestamp in the future: see change.Origin.MayMeetUnreserved.
 
-// checkRepair deletes control.UpgradeRepairKey once the monitor has found each partition settled.
+// checkRepair clears Settings.AwaitsUpgradeRepair once the monitor has found each partition settled.
 func (u *upgrader) checkRepair(ctx context.Context) error {
 	m := u.monitor.Load()
 	if m == nil {
@@ -25,7 +24,11 @@ func (u *upgrader) checkRepair(ctx context.Context) error {
 	if latest == nil || !u.recordSettledPartitions(latest.cluster) {
 		return nil
 	}
-	_, err := u.Commit(ctx, nil, clientv3.OpDelete(control.UpgradeRepairKey))
+	return u.setAwaitsRepair(ctx, false)
+}
+
+func (u *upgrader) setAwaitsRepair(ctx context.Context, awaitsRepair bool) error {
+	_, err := u.UpdateSettings(ctx, func(settings *control.Settings) { settings.AwaitsUpgradeRepair = awaitsRepair })
 	return err
 }
 

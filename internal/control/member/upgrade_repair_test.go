@@ -65,7 +65,7 @@ func TestVersion4FollowsTheRepairOfVersion2(t *testing.T) {
 			for range 2 {
 				require.NoError(t, u.advanceUpgrade(t.Context(), c.getUpgradeStatus(), nil))
 			}
-			require.Equal(t, "3, upgrading to 4; waiting until repair has settled every partition", c.getUpgradeStatus().String())
+			require.Equal(t, "3, upgrading to 4; waiting until repair has settled every partition, and until then a write needs all 14 servers of its key", c.getUpgradeStatus().String())
 
 			// The partitions are never settled at the same time.
 			reportUnsettledPartition(6)

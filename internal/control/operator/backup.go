@@ -65,6 +65,8 @@ func (o *Operator) Restore(ctx context.Context, path string, movedNodes ...place
 		return err
 	}
 	file.Settings.MembershipPaused = true
+	// The file may precede the rise to version 3, or the end of the repair after it.
+	file.Settings.AwaitsUpgradeRepair = m.ClusterVersion == format.Version3 && (file.Settings.AwaitsUpgradeRepair || file.ClusterMap.ClusterVersion < format.Version3)
 	return o.CreateCluster(ctx, m, file.Settings, append(replay, clientv3.OpPut(control.RestoreKey, ""))...)
 }
 
@@ -80,7 +82,7 @@ func (o *Operator) RestoreRehearsal(ctx context.Context, path string) (clusterID
 	if err := o.storeCatalog(ctx, path, file, m); err != nil {
 		return "", err
 	}
-	file.Settings.MembershipPaused = true
+	file.Settings.MembershipPaused, file.Settings.AwaitsUpgradeRepair = true, false
 	return m.ClusterID, o.CreateCluster(ctx, m, file.Settings)
 }
 

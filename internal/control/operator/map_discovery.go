@@ -14,7 +14,7 @@ import (
 	"ecstore/internal/rpc"
 )
 
-// maxConcurrentMapFetches bounds the memory of a restore. The servers that are asked later send only a newer map.
+// maxConcurrentMapFetches bounds the memory of a restore.
 const maxConcurrentMapFetches = 128
 
 // mapDiscovery collects the maps of the storage servers for a restore.
@@ -110,10 +110,8 @@ func (d *mapDiscovery) askServers(ctx context.Context, nodes []placement.Node) i
 }
 
 func (d *mapDiscovery) askServer(ctx context.Context, node *placement.Node) {
-	d.mutex.Lock()
-	known := d.merged
-	d.mutex.Unlock()
-	fetched, err := control.FetchMap(ctx, d.client, node, known)
+	// A map with a lower version than those so far can still have the later command.
+	fetched, err := control.FetchMap(ctx, d.client, node, nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.failures[node.ID] = err

@@ -65,11 +65,35 @@ func (o *Operator) ChangeMembership(ctx context.Context, preview func(*placement
 	if err != nil {
 		return nil, err
 	}
-	poll := change.pollHolders(ctx, m.Version)
-	if err := cmp.Or(ctx.Err(), change.require(poll.stored, poll.failures)); err != nil {
+	stored, err := change.confirm(ctx, m)
+	if err != nil {
 		return nil, fmt.Errorf("the change is in map_version=%d and takes effect, but a restore can lose it until a majority has stored it: %w", m.Version, err)
 	}
-	return m, nil
+	return stored, nil
+}
+
+// confirm returns a successor of m that a majority has stored, and that is later than every map of a failed command.
+// A control plane that has since been replaced by an old copy may have left such a map, with any version, on a minority.
+// Its CommandSequence exceeds that of a majority by at most 1, so two steps pass it.
+func (c *MembershipChange) confirm(ctx context.Context, m *placement.Map) (*placement.Map, error) {
+	for stepCount := 0; ; stepCount++ {
+		poll := c.pollHolders(ctx, m.Version)
+		if err := cmp.Or(ctx.Err(), c.require(poll.stored, poll.failures)); err != nil {
+			return nil, err
+		}
+		if stepCount == 2 || m.ClusterVersion < format.Version4 {
+			return m, nil
+		}
+		nextSequence := m.CommandSequence + 1
+		var err error
+		m, err = c.operator.UpdateMap(ctx, func(current *placement.Map) error {
+			current.CommandSequence = max(current.CommandSequence, nextSequence)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // requireFollowers returns nil once a majority has stored the current map, and has shown that it follows this control plane.

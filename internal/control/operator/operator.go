@@ -85,15 +85,3 @@ func validateAdminAddresses(nodes []placement.Node) error {
 	}
 	return nil
 }
-
-// UpdateSettings applies update atomically and returns the result.
-func (o *Operator) UpdateSettings(ctx context.Context, update func(*control.Settings)) (settings *control.Settings, err error) {
-	_, err = o.UpdateValue(ctx, control.SettingsKey, control.ErrNotInitialized, func(value []byte) ([]clientv3.Op, error) {
-		if settings, err = control.DecodeJSON[control.Settings]([]byte(control.SettingsKey), value); err != nil {
-			return nil, err
-		}
-		update(settings)
-		return []clientv3.Op{clientv3.OpPut(control.SettingsKey, control.EncodeJSON(settings))}, nil
-	})
-	return settings, err
-}

@@ -34,7 +34,7 @@ func (s UpgradeStatus) String() string {
 	if s.ClusterVersion < format.Version3 {
 		text += ", and no request is served until then"
 	} else if s.AwaitsRepair {
-		text += "; waiting until repair has settled every partition"
+		text += "; waiting until repair has settled every partition, and until then a write needs all 14 servers of its key"
 	} else if s.RequiredVersion == format.Latest && len(s.AwaitedProcesses) == 0 {
 		text += "; waiting until the storage servers have stored a snapshot of the catalog"
 	}
@@ -64,11 +64,15 @@ func ReadUpgradeStatus(ctx context.Context, d control.Database) (status UpgradeS
 		return status, nil, err
 	}
 	response, err := d.Commit(ctx, nil, clientv3.OpGet(control.RegistrationPrefix, clientv3.WithPrefix()), clientv3.OpGet(control.ReplicaPrefix, clientv3.WithPrefix()),
-		clientv3.OpGet(control.OldClientPrefix, clientv3.WithPrefix()), clientv3.OpGet(control.UpgradeRepairKey))
+		clientv3.OpGet(control.OldClientPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return status, nil, err
 	}
-	status.AwaitsRepair = response.Responses[3].GetResponseRange().Count > 0
+	settings, err := d.ReadSettings(ctx)
+	if err != nil {
+		return status, nil, err
+	}
+	status.AwaitsRepair = settings.AwaitsUpgradeRepair
 	minVersions := map[string]format.Version{}
 	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
 		registered, err := control.DecodeJSON[control.Registration](entry.Key, entry.Value)

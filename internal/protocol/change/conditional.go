@@ -156,6 +156,7 @@ func (c *ConditionalChange) readBase(next func()) {
 	})
 }
 
+// queryTime also finds the unreserved changes, for which one reply from each slot suffices.
 func (c *ConditionalChange) queryTime(next func()) {
 	query := new(Delete)
 	c.startStep(func(route quorum.Route) quorum.Operation {
@@ -164,6 +165,10 @@ func (c *ConditionalChange) queryTime(next func()) {
 		return query
 	}, func(err error) {
 		c.wallNanos = query.position.WallNanos
+		if c.write.origin.MayMeetUnreserved && !mutation.IsDisabled("a conditional change fences an unreserved one") {
+			c.settlement.reserved.Merge(&query.reserved.Write)
+		}
+		c.write.origin.MayMeetUnreserved = false
 		if err != nil {
 			c.write.end(err)
 		} else {

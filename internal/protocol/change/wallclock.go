@@ -32,6 +32,9 @@ type Origin struct {
 	WallNanos uint64
 	// UsesFormat4 says that the cluster version is at least 4. Without it, the change sends and stores no element of that version.
 	UsesFormat4 bool
+	// MayMeetUnreserved says that a server may still have a change that failed below cluster version 3. That has no reservation and
+	// may have any timestamp, so the change needs a reply from every slot, and counts each reported state as reserved.
+	MayMeetUnreserved bool
 	// Client may be nil.
 	Client protocol.Client
 }
@@ -55,6 +58,9 @@ func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 	if reply.Consensus != nil {
 		c.reserved.Merge(&reply.Consensus.Reserved)
 	}
+	if c.origin.MayMeetUnreserved && !mutation.IsDisabled("an unreserved state counts as reserved") {
+		c.reserved.Merge(&protocol.Reservation{Write: protocol.StateID{Version: reply.State.ID.Version}, Update: reply.State.ID})
+	}
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
 		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
 		slices.Sort(readings)
@@ -67,6 +73,9 @@ func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 // coordinator's clock agrees, which the signature of a request has compared with the client's.
 func (c *changeClock) hasTime() bool {
 	count := c.sampled.Count()
+	if c.origin.MayMeetUnreserved && !mutation.IsDisabled("a change beside unreserved ones needs all replies") {
+		return count == protocol.SlotCount
+	}
 	if count >= protocol.CommitQuorum {
 		return true
 	}

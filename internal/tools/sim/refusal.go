@@ -22,6 +22,7 @@ const maxRoundCount = 3
 const (
 	reasonNoQuorum      = "refusal: neither 5 voters nor 10 servers with a disk are reachable"
 	reasonFewServers    = "refusal: fewer than 10 servers are reachable"
+	reasonUnreserved    = "refusal: an unreachable server may have a change that failed at cluster version 1 or 2"
 	reasonUnrebuildable = "refusal: no current version can be rebuilt from the reachable servers"
 	reasonFaultInRead   = "refusal: a server failed or the epoch changed during a read, too late for another round"
 	reasonVerifyBudget  = "refusal: the current version cannot be rebuilt, and verifying an unfinished one used all requests"
@@ -187,6 +188,8 @@ func (c *cluster) buildViews(r *clientRequest, reachable protocol.SlotSet, at ti
 // findReason returns why r cannot succeed on views, or "" if it can.
 func (c *cluster) findReason(r *clientRequest, views []slotView, sources []*protocol.KeyState) string {
 	switch {
+	case c.upgrade.awaitsRepair && !r.kind.isRead() && len(views) < protocol.SlotCount:
+		return reasonUnreserved
 	case len(views) < commitQuorum && (!r.kind.isRead() || !c.canReadConfirmed(r, views, sources)):
 		return reasonFewServers
 	case len(views) < commitQuorum:

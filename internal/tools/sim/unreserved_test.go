@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/testutil/knownissue"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/quorum"
 )
 
 // A change that failed at cluster version 1 or 2 has left no reservation, so no settlement knows of it.
@@ -85,22 +84,64 @@ func TestRetryPublishesACompletionThatAHeaderUpdateHasInvalidated(t *testing.T) 
 	}
 }
 
-// Before repair, a write cannot learn the timestamp of an unreserved change while the servers with its marker are down.
-// The script runs at cluster version 3, which an upgrade does not leave until repair has ended.
-func TestKnownIssueFailedChangeOfVersion2FromFastClocksReplacesALaterPut(t *testing.T) {
+// failUnreservedInTheFuture leaves a change of cluster version 2 on four slots, an hour ahead, and begins the wait for repair.
+func (s *script) failUnreservedInTheFuture(kind requestKind) {
+	s.failWithClockSkew(kind, span(0, 3), time.Hour)
+	s.eraseReservations()
+	s.upgrade.awaitsRepair = true
+}
+
+//mutation:requires a change beside unreserved ones needs all replies
+func TestWriteIsRefusedWhileASlotMayHideAnUnreservedChange(t *testing.T) {
+	for _, laterKind := range []requestKind{requestPut, requestDelete} {
+		runFenceScript(t, func(s *script, kind requestKind) {
+			s.failUnreservedInTheFuture(kind)
+			s.stop(span(0, 3))
+			s.wait(time.Minute)
+			s.requireOutcome(s.begin(1, laterKind), outcomeRefused)
+			s.restart(span(0, 3))
+			s.waitForVoters(span(0, 3))
+			later := s.requireOutcome(s.begin(1, laterKind), outcomeSuccess)
+			s.requireConvergence()
+			s.requireEffectOf(later)
+		})
+	}
+}
+
+//mutation:requires a conditional change fences an unreserved one
+func TestConditionalPutOutlastsAnUnreservedChangeFromFastClocks(t *testing.T) {
 	runFenceScript(t, func(s *script, kind requestKind) {
-		failed := s.failWithClockSkew(kind, span(0, 3), time.Hour)
-		// The check of timestamps would end the script at the next commit, before the loss shows.
-		s.key.history = slices.DeleteFunc(s.key.history, func(r *clientRequest) bool { return r == failed })
-		s.eraseReservations()
-		s.stop(span(0, 3))
+		s.failUnreservedInTheFuture(kind)
 		s.wait(time.Minute)
-		later := s.requireOutcome(s.begin(1, requestPut), outcomeSuccess)
-		s.requireData(later)
-		s.restart(span(0, 3))
-		s.enableRepair()
-		s.waitUntil("all slots have the same marker", func() bool { return s.findMarkers(failed) == allSlots || s.findMarkers(later) == allSlots })
-		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, allSlots, s.findMarkers(later)) })
+		// The read of the base ends without the failed change. Only the query of the time, which waits for all slots, reports it.
+		delayed := s.hold(readsTo(span(0, 3)))
+		later := s.beginIf(1, requestPut, s.v1)
+		s.wait(300 * time.Millisecond)
+		releaseTime := s.now
+		delayed.release()
+		hidden := s.hold(func(m *message) bool {
+			return m.call != nil && !m.isReply && span(0, 3).Contains(m.call.slot) && m.call.sentAt >= releaseTime
+		})
+		s.requireOutcome(later, outcomeSuccess)
+		hidden.discard()
+		s.requireConvergence()
+		s.requireEffectOf(later)
+	})
+}
+
+//mutation:requires an unreserved state counts as reserved
+func TestTagUpdateOutlastsAnUnreservedOneFromFastClocks(t *testing.T) {
+	runFenceScript(t, func(s *script, _ requestKind) {
+		s.failUnreservedInTheFuture(requestUpdateTags)
+		s.wait(time.Minute)
+		hidden := s.hold(func(m *message) bool {
+			const queryTag = quorum.TagLand - 1
+			return m.call != nil && !m.isReply && span(0, 3).Contains(m.call.slot) && m.call.tag != queryTag
+		})
+		later := s.requireOutcome(s.begin(1, requestUpdateTags), outcomeSuccess)
+		hidden.discard()
+		s.requireConvergence()
+		require.Equal(s.t, later.sentID.Metadata[protocol.RegisterTags], s.getStoredID().Metadata[protocol.RegisterTags])
 	})
 }
 

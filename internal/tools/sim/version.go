@@ -18,6 +18,8 @@ type upgrade struct {
 	startTime time.Duration
 	// delays holds, by process index, how much later each process adopts it, as with a map that arrives late.
 	delays []time.Duration
+	// awaitsRepair is control.Settings.AwaitsUpgradeRepair. Only scripts set it.
+	awaitsRepair bool
 }
 
 // noUpgrade keeps the whole run at version 3.
