@@ -21,7 +21,20 @@ type Attacher interface {
 // Recycler takes back the owner of a Run, once nothing refers to the Run or its Operation.
 type Recycler interface{ Recycle() }
 
-// Run executes one Operation: Prepare, Execute and, if it has a Recycler, Release. The Operation
+// Completer gets the result of Run.Start.
+type Completer interface {
+	// Complete is called once, without a lock, by the goroutine of the event that ends the Operation. That may be
+	// the caller of Start. Other replies wait while it runs, so it must not block.
+	Complete(err error)
+}
+
+// resultChannel is the Completer of Execute.
+type resultChannel chan error
+
+// Complete implements Completer.
+func (c resultChannel) Complete(err error) { c <- err }
+
+// Run executes one Operation: Prepare, Execute or Start and, if it has a Recycler, Release. The Operation
 // runs on the goroutines that deliver its replies, so only the result wakes the caller. Each call into
 // it is an event, which comes from Execute, from a reply (call.go) or from the timer (schedule.go).
 type Run struct {
@@ -37,6 +50,8 @@ type Run struct {
 	// references counts outstanding calls and the caller.
 	references               int
 	resultSent, isCommitting bool
+	// isCompletionDue makes the end of the event call completer.
+	isCompletionDue bool
 	// hasSlowSlots says that the Operation may not wait for all slots.
 	hasSlowSlots bool
 	now          time.Duration
@@ -61,7 +76,10 @@ type Run struct {
 	priority  admission.Priority
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
-	result    chan struct{}
+	result    resultChannel
+	// started is the Operation until completer has its result.
+	started   quorum.Operation
+	completer Completer
 	timer     *time.Timer
 
 	// heldReplies has an entry for each slot, and further ones for the late replies of an earlier step.
@@ -114,13 +132,24 @@ func (r *Run) Execute(operation quorum.Operation) error { return r.ExecuteWithPe
 func (r *Run) ExecuteWithPermit(operation quorum.Operation, permit *PiecePermit) error {
 	defer permit.Finish()
 	if r.result == nil {
-		r.result = make(chan struct{}, 1)
+		r.result = make(resultChannel, 1)
 	}
+	r.startOperation(operation, permit, r.result)
+	return <-r.result
+}
+
+// Start is Execute without a waiting goroutine. completer may read the result of operation, and must lead to Release.
+func (r *Run) Start(operation quorum.Operation, completer Completer) {
+	r.startOperation(operation, nil, completer)
+}
+
+func (r *Run) startOperation(operation quorum.Operation, permit *PiecePermit, completer Completer) {
 	r.mutex.Lock()
+	r.started, r.completer = operation, completer
 	timing := r.cluster.config.Timing
 	r.beginEvent()
 	r.permit, r.shortLane = permit, rpc.LaneInteractive
-	r.operation, r.references, r.resultSent, r.contacted = operation, 1, false, 0
+	r.operation, r.references, r.resultSent, r.contacted = operation, 2, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{start: r.now, replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
 	if r.LimitsLanding && permit != nil {
@@ -131,12 +160,7 @@ func (r *Run) ExecuteWithPermit(operation quorum.Operation, permit *PiecePermit)
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
 	r.endEvent()
-	r.mutex.Unlock()
-	<-r.result
-	if r.schedule.isShed {
-		return errShed
-	}
-	return operation.Err()
+	r.dropReference()
 }
 
 // CanLandAgain reports whether a limit on the landing has ended the Operation, which has then sent neither a marker nor a proposal.
@@ -151,14 +175,29 @@ func (r *Run) Release() {
 	r.dropReference()
 }
 
-// dropReference unlocks the mutex.
+// dropReference unlocks the mutex. It ends every event, and so delivers the result.
 func (r *Run) dropReference() {
 	r.references--
+	if r.isCompletionDue {
+		r.completeAndUnlock()
+		return
+	}
 	isUnused := r.references == 0 && r.operation == nil
 	r.mutex.Unlock()
 	if isUnused && r.Recycler != nil {
 		r.Recycler.Recycle()
 	}
+}
+
+// completeAndUnlock never has to recycle the Run, because the caller of Start still has its reference.
+func (r *Run) completeAndUnlock() {
+	completer, err := r.completer, r.started.Err()
+	if r.schedule.isShed {
+		err = errShed
+	}
+	r.isCompletionDue, r.started, r.completer = false, nil, nil
+	r.mutex.Unlock()
+	completer.Complete(err)
 }
 
 func (r *Run) beginEvent() {
@@ -172,7 +211,7 @@ func (r *Run) checkFinished() {
 	}
 }
 
-// endEvent publishes the result and adjusts the timer.
+// endEvent detects the result and adjusts the timer.
 func (r *Run) endEvent() {
 	e := r.event
 	// An Operation that acts or ends before its quorum must not wait for what has already arrived.
@@ -189,8 +228,7 @@ func (r *Run) endEvent() {
 	events.Put(e)
 
 	if !r.resultSent && (r.operation == nil || r.operation.IsDone()) {
-		r.resultSent = true
-		r.result <- struct{}{}
+		r.resultSent, r.isCompletionDue = true, true
 	}
 	r.adjustTimer()
 }

@@ -283,3 +283,29 @@ func TestRunIsRecycledOnceAfterItsLastReference(t *testing.T) {
 		})
 	}
 }
+
+// releasingCompleter releases its Run at once, which would deadlock under the Run's lock.
+type releasingCompleter struct {
+	run       *Run
+	callCount int
+}
+
+func (c *releasingCompleter) Complete(error) {
+	c.callCount++
+	c.run.Release()
+}
+
+func TestStartCompletesOnceOnTheGoroutineOfTheDecidingEvent(t *testing.T) {
+	for doneAt := range protocol.Slot(2) {
+		f := newFixture(t, 0)
+		f.operation = recordingOperation{sender: &f.run, kind: protocol.RequestRead, slotCount: 2, doneAt: int(doneAt), finishedAt: 2}
+		completer := &releasingCompleter{run: &f.run}
+		f.run.Start(postponingOperation{&f.operation, &f.run, make(chan struct{})}, completer)
+		f.deliverReplies(0, doneAt)
+		require.Equal(t, 1, completer.callCount, "doneAt=%d", doneAt)
+		require.Zero(t, f.recycleCount.Load())
+		f.deliverReplies(doneAt, 2)
+		require.Equal(t, 1, completer.callCount)
+		require.EqualValues(t, 1, f.recycleCount.Load())
+	}
+}
