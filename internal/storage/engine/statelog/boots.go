@@ -13,13 +13,16 @@ import (
 // MaxBootCodeCount bounds the memory of a BootTable. Later boots are written out in full.
 const MaxBootCodeCount = 1 << 16
 
+// bootHintBits sizes BootTable.hints so that 3 in 4 of 600 boots have an element to themselves.
+const bootHintBits = 11
+
 // BootTable numbers the boot IDs in encoded key states, from 1. A state names 15 boots, which would
 // otherwise be a third of its encoding. A code never changes, and a checkpoint includes those it uses.
 type BootTable struct {
 	// boots has the boot of each code, less 1. It is only appended to.
 	boots atomic.Pointer[[]protocol.BootID]
-	// hints has the latest code of each fragment index, and of the landing time.
-	hints [protocol.SlotCount + 1]atomic.Uint32
+	// hints is a direct-mapped cache of codes. It is indexed by the boot, because each partition has other servers in its slots.
+	hints [1 << bootHintBits]atomic.Uint32
 
 	mutex sync.Mutex
 	codes map[protocol.BootID]uint32
@@ -49,11 +52,13 @@ func (t *BootTable) AssignCode(boot protocol.BootID) uint32 {
 }
 
 // appendBoot appends the code of boot together with one flag of the caller.
-func (t *BootTable) appendBoot(buffer []byte, boot protocol.BootID, hintIndex int, flag bool) []byte {
-	code := t.hints[hintIndex].Load()
+func (t *BootTable) appendBoot(buffer []byte, boot protocol.BootID, flag bool) []byte {
+	// Boot IDs are random, except for their lowest bit.
+	hint := &t.hints[boot>>1%(1<<bootHintBits)]
+	code := hint.Load()
 	if code == 0 || t.GetBoots()[code-1] != boot {
 		code = t.AssignCode(boot)
-		t.hints[hintIndex].Store(code)
+		hint.Store(code)
 	}
 	buffer = codec.AppendUvarint(buffer, uint64(code)<<1|uint64(diskio.PackFlag(flag, 1)))
 	if code == 0 {

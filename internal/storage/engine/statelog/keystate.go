@@ -57,7 +57,7 @@ func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, s
 	for index := range state.Fragments {
 		fragment := &state.Fragments[index]
 		isOtherVersion := id.Version != fragment.GetVersion()
-		buffer = boots.appendBoot(buffer, fragment.Landed.Boot, protocol.SlotCount, isOtherVersion)
+		buffer = boots.appendBoot(buffer, fragment.Landed.Boot, isOtherVersion)
 		if isOtherVersion {
 			buffer = diskformat.AppendDataTimestamp(diskformat.AppendVersionID(buffer, fragment.Version), fragment.Timestamp)
 		}
@@ -89,7 +89,7 @@ func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) 
 	buffer = diskformat.AppendSlotSet(buffer, present)
 	for index := range present.All() {
 		holder := marker.Holders[index]
-		buffer = boots.appendBoot(buffer, holder.Boot, int(index), holder.Slot != index)
+		buffer = boots.appendBoot(buffer, holder.Boot, holder.Slot != index)
 		if holder.Slot != index {
 			buffer = append(buffer, byte(holder.Slot))
 		}
