@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
@@ -43,7 +44,8 @@ func (s *Store) applyOperation(o *operation, now time.Duration) *protocol.KeySta
 	if o.entry == nil || o.err != nil || o.completion == nil {
 		return nil
 	}
-	copyKeyState(&s.committer.completedState, &o.entry.state)
+	// The marker and the strings stay valid, because the entry is pinned, and only the committer replaces them.
+	statelog.CopyKeyState(&s.committer.completedState, &o.entry.state)
 	return &s.committer.completedState
 }
 
@@ -60,28 +62,30 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 
 // changeState is the only function that changes the protocol state of a key. change modifies e.state as KeyState.Apply does.
 func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.Duration, change func(retired []protocol.Fragment) ([]protocol.Fragment, bool)) (isChanged bool) {
-	s.checkpointer.captureEntry(e)
-	before, previousMarker := e.summary, e.state.State.Marker
-	e.shard.mutex.Lock()
+	before, usageBefore, previous := e.summary, getObjectUsage(e.state.State.Marker), getStateReferences(&e.state.State)
 	retired, changed := change(s.retiredBuffer[:0])
+	if getStateReferences(&e.state.State) != previous {
+		e.memory.Adopt(&e.state.State)
+	}
 	if !changed {
-		e.shard.mutex.Unlock()
 		return false
 	}
 	if e.state.IsEmpty() {
 		e.state = protocol.KeyState{}
 	}
 	e.compactFragments()
-	e.addresses.update(&e.state.State)
 	s.sequence++
-	e.summary = statelog.SummarizeState(&e.state, partition, s.sequence)
-	growth := e.updateCost()
-	// A reader finds each fragment either in the state or in the retired table.
-	if len(retired) != 0 && !s.isReplaying() {
-		s.retired.add(e.key, e.state.State.ID.Version, retired, now, now+s.options.GracePeriod)
+	e.summary, e.digest = statelog.SummarizeState(&e.state, partition, s.sequence), 0
+	s.checkpointer.markEntryDirty(e, s.cache.measureEntry(e))
+	s.recordChange(e, &before, usageBefore)
+	s.retiredBuffer = retired
+	if len(retired) == 0 {
+		return true
 	}
-	e.shard.mutex.Unlock()
-
+	// A reader finds each fragment either in the state or in the retired table.
+	if !s.isReplaying() {
+		s.retired.add(e.key.Name, e.state.State.ID.Version, retired, now, now+s.options.GracePeriod)
+	}
 	for index := range retired {
 		s.counters.retiredBytes.Add(max(retired[index].Size, int64(retired[index].Location.Length)))
 		s.copyBytes -= getCopyBytes(&retired[index])
@@ -92,16 +96,19 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 			s.space.removeLiveRecord(location)
 		}
 	}
-	s.retiredBuffer = retired
-	if marker := e.state.State.Marker; before.Exists() && before.Partition != partition {
-		s.replaceUsage(before.Partition, e.key, previousMarker, nil)
-		s.replaceUsage(partition, e.key, nil, marker)
-	} else if marker != previousMarker {
-		s.replaceUsage(partition, e.key, previousMarker, marker)
-	}
-	s.recordChange(e, before)
-	s.checkpointer.markEntryDirty(e, growth)
 	return true
+}
+
+// stateReferences identifies the memory of a state. It changes when a state takes a marker or a value from a mutation.
+type stateReferences struct {
+	marker                    *protocol.Marker
+	headers, tags             *byte
+	headersLength, tagsLength int
+}
+
+func getStateReferences(state *protocol.State) stateReferences {
+	headers, tags := state.Values[protocol.RegisterHeaders], state.Values[protocol.RegisterTags]
+	return stateReferences{state.Marker, unsafe.StringData(headers), unsafe.StringData(tags), len(headers), len(tags)}
 }
 
 func getCopyBytes(fragment *protocol.Fragment) int64 {
@@ -127,12 +134,9 @@ func (s *Store) moveFragment(o *operation, now time.Duration) bool {
 		}
 		return false
 	}
-	s.checkpointer.captureEntry(e)
 	s.space.addLiveRecord(o.location)
 	s.space.removeLiveRecord(e.state.Fragments[index].Location)
-	e.shard.mutex.Lock()
 	e.state.Fragments[index].Location = o.location
-	e.shard.mutex.Unlock()
 	s.checkpointer.markEntryDirty(e, 0)
 	return true
 }

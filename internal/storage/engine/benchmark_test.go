@@ -140,7 +140,10 @@ func (w *loadWrite) Complete(_ *protocol.KeyState, err error) Flusher {
 func (d *loadDriver) read(keyIndex int, shouldFetch bool) {
 	var fragment protocol.Fragment
 	key := d.getKey(keyIndex)
-	err := d.target.View(key, &d.view, func(state *protocol.KeyState) { fragment = state.Fragments[0] })
+	err := d.target.ViewState(new(d.target.ResolveKey(key)), &d.view, ViewMayBlock)
+	if err == nil {
+		fragment = d.view.State.Fragments[0]
+	}
 	if err == nil && shouldFetch {
 		if d.buffer, err = d.target.TryReadFragment(d.buffer[:0], key, &fragment); err != nil {
 			d.buffer, err = d.target.ReadFragment(d.buffer, key, &fragment)
@@ -205,7 +208,7 @@ func runPeakLoad(b *testing.B, shape loadShape) {
 		for index := range count {
 			indexes[index] = drawKey(skew)
 			key := d.getKey(indexes[index])
-			hints[index] = PrefetchHint{Key: key, Partition: getLoadPartition(key), IsChange: isChange}
+			hints[index] = PrefetchHint{Key: target.ResolveKey(key), NeedsState: isChange}
 		}
 		target.Prefetch(hints[:count])
 		for _, keyIndex := range indexes[:count] {
@@ -221,7 +224,7 @@ func runPeakLoad(b *testing.B, shape loadShape) {
 		runRequests(tagUpdatesPerTick, shape.tagSkew, true, d.startTagUpdate)
 		runRequests(shape.fragmentReadCount, shape.readSkew, false, func(index int) { d.read(index, true) })
 		runRequests(shape.stateReadCount, shape.readSkew, false, func(index int) { d.read(index, false) })
-		runRequests(shape.digestCount, shape.readSkew, false, func(index int) { target.TryGetDigest(d.getKey(index)) })
+		runRequests(shape.digestCount, shape.readSkew, false, func(index int) { target.TryGetDigest(new(target.ResolveKey(d.getKey(index)))) })
 		if tick%1000 == 999 {
 			peakDiskBytes = max(peakDiskBytes, target.GetStats().DiskBytes)
 		}

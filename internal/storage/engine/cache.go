@@ -1,63 +1,69 @@
 package engine
 
 import (
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
-	shardCount = 64
-	// maxEvictionProbes bounds the work of one insertion when most entries are pinned.
-	maxEvictionProbes = 32
+	// maxEvictionProbes bounds the work of one insertion when most entries are pinned. The second half of the probes also takes recently used entries.
+	maxEvictionProbes = 16
+	// evictionLookahead is the distance at which eviction prefetches, per pointer.
+	evictionLookahead = 3
 	// heapFactor accounts for the garbage collector, which lets the heap grow to twice the live data.
 	heapFactor     = 2
 	inlineKeyBytes = 64
+	// entryBytes includes the entry's share of keyCache.table, of keyCache.entries and of keyCache.changes.
+	entryBytes = int64(unsafe.Sizeof(entry{}) + 3*unsafe.Sizeof(tableSlot{}) + unsafe.Sizeof(&entry{}) + unsafe.Sizeof(unstoredChange{}))
+	// baseStateCost exceeds the fixed fields of a state record and of an index entry.
+	baseStateCost = 512
 )
 
-// entry is the cached state of one key, which may be absent.
+// entry is the decoded state of one key, which may be absent. It is guarded by Store.mutex. An entry that is not pinned is reused for
+// another key, together with the memory of its key, its marker and its strings.
 type entry struct {
-	key   string
-	hash  uint64
-	shard *cacheShard
-	// pinCount prevents eviction. It rises from 0 only under shard.mutex. Operations in flight hold
-	// a pin, and so does each unfinished checkpoint generation in which the entry changed.
+	key Key
+	// pinCount prevents eviction. It rises from 0 only under Store.mutex. Each operation in flight holds a pin.
 	pinCount atomic.Int32
+	// changeIndex is 1 plus the index of the entry in changeList.elements, or 0 if the state log has its state.
+	changeIndex int32
+	// lastUse is keyCache.insertCount at the latest lookup.
+	lastUse uint64
 	// queuedBatch is the latest batch with an operation of the entry. It is guarded by operationQueue.mutex.
 	queuedBatch uint64
-	// addresses is what state points to, for prefetching without a lock.
-	addresses stateAddresses
+	// digest is 0, or the result of statelog.Index.ComputeDigest for state.
+	digest uint64
+	// inlineKey backs key.Name if that fits.
+	inlineKey [inlineKeyBytes]byte
 
-	// state and summary change under both Store.mutex and shard.mutex, so either permits reading.
 	state   protocol.KeyState
 	summary statelog.Summary
-
-	// Guarded by shard.mutex.
-	cost         int64
-	isReferenced bool
-
-	// Guarded by Store.mutex.
-	// indexed and indexedBytes describe the state in the state log, or in the checkpoint that is being written.
-	indexed      statelog.Summary
-	indexedBytes int32
-	// generation is that of the latest change, and capturedGeneration that of indexed.
-	generation, capturedGeneration generation
-	// changeList is the partition that has the entry at changes[changeIndex], or nil.
-	changeList  *partitionState
-	changeIndex int
+	// stored describes the latest record of the key in the state log.
+	stored statelog.StoredState
+	// partition is nil, or the one of summary.
+	partition *partitionState
+	// variableBytes is the size of the key and of the variable parts of state.
+	variableBytes int64
 	// unindexedGeneration is the latest one whose dirtySet.unindexed has the key.
 	unindexedGeneration generation
 
-	// These arrays back key and state.Fragments if they fit, which saves two dependent cache misses.
-	inlineKey       [inlineKeyBytes]byte
+	// inlineFragments backs state.Fragments if they fit, and memory the marker and the strings of state.
 	inlineFragments [2]protocol.Fragment
+	memory          statelog.StateMemory
 }
 
-// compactFragments returns the fragments to the inline array once they fit. It requires shard.mutex.
+// entryHeaderBytes is the part of an entry that a lookup reads, and entryStateBytes what a change without a new marker does.
+const (
+	entryHeaderBytes = unsafe.Offsetof(entry{}.state)
+	entryStateBytes  = unsafe.Offsetof(entry{}.memory) + prefetch.LineBytes
+)
+
+// compactFragments returns the fragments to the inline array once they fit.
 func (e *entry) compactFragments() {
 	if fragments := e.state.Fragments; cap(fragments) != len(e.inlineFragments) && len(fragments) < len(e.inlineFragments) {
 		e.state.Fragments = append(e.inlineFragments[:0], fragments...)
@@ -66,133 +72,145 @@ func (e *entry) compactFragments() {
 
 func (e *entry) unpin() { e.pinCount.Add(-1) }
 
-// updateCost returns the growth of the memory estimate. It requires shard.mutex.
-func (e *entry) updateCost() int64 {
-	const slotsPerEntry = 3
-	size := int(unsafe.Sizeof(*e)+slotsPerEntry*unsafe.Sizeof(tableSlot{})) + getStateBytes(&e.state.State)
-	if len(e.key) > inlineKeyBytes {
-		size += len(e.key)
-	}
-	if capacity := cap(e.state.Fragments); capacity > len(e.inlineFragments) {
-		size += capacity * int(unsafe.Sizeof(protocol.Fragment{}))
-	}
-	if c := e.state.Consensus; c != nil {
-		size += int(unsafe.Sizeof(*c)) + len(c.Decisions)
-		if c.Proposal != nil {
-			size += int(unsafe.Sizeof(*c.Proposal)) + getStateBytes(&c.Proposal.State)
-		}
-	}
-	cost := heapFactor * int64(size)
-	growth := cost - e.cost
-	e.cost = cost
-	if growth != 0 {
-		e.shard.cost += growth
-	}
-	return growth
-}
+func (e *entry) isDirty() bool { return e.changeIndex != 0 }
 
-// getStateBytes returns the memory that state points to, which also bounds its encoding.
+// getCost bounds both the memory and the disk space that a checkpoint needs for the state of e.
+func (e *entry) getCost() int64 { return baseStateCost + heapFactor*e.variableBytes }
+
+// getStateBytes returns the size of the variable parts of state, which also bounds their encoding.
 func getStateBytes(state *protocol.State) int {
 	size := len(state.Values[protocol.RegisterHeaders]) + len(state.Values[protocol.RegisterTags])
 	if marker := state.Marker; marker != nil {
-		size += int(unsafe.Sizeof(*marker)) + len(marker.Attributes) + len(marker.Parts)*int(unsafe.Sizeof(protocol.PartRun{}))
+		size += len(marker.Attributes) + len(marker.Parts)*int(unsafe.Sizeof(protocol.PartRun{}))
 	}
 	return size
 }
 
-// copyKeyState overwrites destination, and reuses the capacity of its fragments.
-func copyKeyState(destination, source *protocol.KeyState) {
-	fragments := append(destination.Fragments[:0], source.Fragments...)
-	*destination = *source
-	destination.Fragments = fragments
-}
-
-type cacheShard struct {
-	mutex sync.Mutex
-	cost  int64
-	// evictionIndex is the slot that eviction examines next.
-	evictionIndex int
-	missCount     int64
-	// The padding keeps the table, which rarely changes, out of the cache line of the mutex.
-	_     [32]byte
-	table entryTable
-	_     [48]byte
-}
-
-// keyCache holds the states that have changed since the last checkpoint, and recently used ones. It is
-// not a general-purpose cache, because entries are pinned and updated in place.
+// keyCache holds the decoded states of the keys that are being changed. It is guarded by Store.mutex.
+//
+// The cache is small, because decoding a state from the tail of the state log costs less than fetching a cold entry from
+// memory. Entries are reused in the order of their allocation, so those of the changes in flight share few pages, and
+// the steady state allocates nothing. An entry is written back to the state log when it is evicted, or by a checkpoint.
 type keyCache struct {
-	shardLimit int64
-	_          [64]byte
-	shards     [shardCount]cacheShard
+	table entryTable
+	// entries is a ring, in which evictionIndex is examined next.
+	entries       []*entry
+	evictionIndex int
+	changes       changeList
+	// byteCount exceeds byteLimit only by pinned entries and by the latest one.
+	byteCount, byteLimit int64
+	insertCount          uint64
+	// readBuffers are free for the reads of state records, which do not hold Store.mutex throughout.
+	readBuffers []*[]byte
+	// missCount counts the state records that were read from files.
+	missCount int64
 }
 
-func newKeyCache(byteCount int64) *keyCache {
-	c := &keyCache{shardLimit: byteCount / shardCount}
-	for index := range c.shards {
-		c.shards[index].table.slots.Store(new(make([]tableSlot, minSlotCount)))
+func newKeyCache(byteLimit int64) keyCache {
+	return keyCache{byteLimit: byteLimit, table: entryTable{slots: make([]tableSlot, minSlotCount)}}
+}
+
+// findEntry returns nil if key is not cached.
+func (c *keyCache) findEntry(key *Key) *entry {
+	e := c.table.find(key.Hash, key.Name)
+	if e != nil {
+		e.lastUse = c.insertCount
 	}
-	return c
-}
-
-// addEntry copies key and the fragments of state. It requires shard.mutex.
-func (c *keyCache) addEntry(shard *cacheShard, hash uint64, key string, state *protocol.KeyState, stored statelog.StoredState) *entry {
-	c.evict(shard)
-	e := &entry{hash: hash, shard: shard, summary: stored.Summary, indexed: stored.Summary, indexedBytes: stored.LiveBytes}
-	e.key, e.state.Fragments = buffer.AliasString(append(e.inlineKey[:0], key...)), e.inlineFragments[:0]
-	copyKeyState(&e.state, state)
-	e.updateCost()
-	e.addresses.update(&e.state.State)
-	shard.table.insert(hash, e)
 	return e
 }
 
-// evict is the second-chance algorithm. It steps through the table with an odd stride, because
-// emptying consecutive slots would leave the others densely clustered.
-func (c *keyCache) evict(shard *cacheShard) {
-	const stride = 0x9e3779b1
-	slots := shard.table.getSlots()
-	for probeCount := 0; shard.cost > c.shardLimit && probeCount < maxEvictionProbes; {
-		shard.evictionIndex = int((uint64(shard.evictionIndex) + stride) & uint64(len(slots)-1))
-		switch e := slots[shard.evictionIndex].entry.Load(); {
-		case e == nil:
-		case e.isReferenced || e.pinCount.Load() != 0:
-			e.isReferenced = false
+// measureEntry follows a change of e.state, and returns the growth of its cost.
+func (c *keyCache) measureEntry(e *entry) (growth int64) {
+	// The key is in the state record, in the index and in dirtySet.unindexed.
+	size := 2*len(e.key.Name) + getStateBytes(&e.state.State) + len(e.state.Fragments)*int(unsafe.Sizeof(protocol.Fragment{}))
+	if consensus := e.state.Consensus; consensus != nil {
+		size += int(unsafe.Sizeof(*consensus)) + len(consensus.Decisions)
+		if consensus.Proposal != nil {
+			size += int(unsafe.Sizeof(*consensus.Proposal)+unsafe.Sizeof(protocol.Marker{})) + getStateBytes(&consensus.Proposal.State)
+		}
+	}
+	growth, e.variableBytes = heapFactor*(int64(size)-e.variableBytes), int64(size)
+	c.byteCount += growth
+	return growth
+}
+
+// addEntry caches key, whose state is in record. It requires Store.mutex, as do the functions below.
+func (s *Store) addEntry(key *Key, record *storedRecord) (*entry, error) {
+	c := &s.cache
+	e := s.evictEntry()
+	if e == nil {
+		e = new(entry)
+		c.entries, c.byteCount = append(c.entries, e), c.byteCount+entryBytes
+	}
+	c.insertCount++
+	e.key, e.lastUse, e.queuedBatch, e.digest, e.partition, e.unindexedGeneration = *key, c.insertCount, 0, 0, nil, 0
+	e.key.Name, e.state.Fragments = buffer.AliasString(append(e.inlineKey[:0], key.Name...)), e.inlineFragments[:0]
+	var err error
+	if e.stored, err = s.decodeState(record, &e.state, &e.memory); err != nil {
+		// The entry stays in the ring, and not in the table.
+		return nil, err
+	}
+	e.summary = e.stored.Summary
+	c.measureEntry(e)
+	c.table.insert(key.Hash, e)
+	return e, nil
+}
+
+// evictEntry returns an entry of the ring that is free for another key, or nil if the ring is to grow.
+func (s *Store) evictEntry() *entry {
+	c := &s.cache
+	for probeCount := 0; c.byteCount >= c.byteLimit && probeCount < maxEvictionProbes && len(c.entries) != 0; {
+		index := c.evictionIndex % len(c.entries)
+		e := c.entries[index]
+		c.evictionIndex = index + 1
+		c.prefetchVictims()
+		isRecent := c.insertCount-e.lastUse < uint64(len(c.entries)/2) && probeCount < maxEvictionProbes/2
+		if isRecent || e.pinCount.Load() != 0 || e.isDirty() && !s.storeEntry(e, false) {
 			probeCount++
-		default:
-			c.removeEntry(shard.evictionIndex, e)
+			continue
 		}
-	}
-}
-
-// evictEntries evicts those of entries that are still cached, unpinned and not recently read. It
-// overlaps their cache misses, which evict cannot.
-func (c *keyCache) evictEntries(entries []*entry) {
-	for _, e := range entries {
-		c.prefetchSlots(e.hash)
-	}
-	for _, e := range entries {
-		e.shard.mutex.Lock()
-		if index := e.shard.table.findIndex(e); index >= 0 && !e.isReferenced && e.pinCount.Load() == 0 {
-			c.removeEntry(index, e)
+		c.table.remove(e.key.Hash, e)
+		c.byteCount, e.variableBytes = c.byteCount-heapFactor*e.variableBytes, 0
+		// The slack keeps the ring, and so the order of its memory, unchanged while the sizes of the states fluctuate.
+		if c.byteCount < c.byteLimit+c.byteLimit/4 {
+			return e
 		}
-		e.isReferenced = false
-		e.shard.mutex.Unlock()
+		last := len(c.entries) - 1
+		c.entries[index], c.entries[last] = c.entries[last], nil
+		c.entries, c.byteCount = c.entries[:last], c.byteCount-entryBytes
+	}
+	return nil
+}
+
+// prefetchVictims prepares for the next evictions.
+func (c *keyCache) prefetchVictims() {
+	if c.evictionIndex+2*evictionLookahead >= len(c.entries) {
+		return
+	}
+	prefetch.OwnValue(c.entries[c.evictionIndex+2*evictionLookahead])
+	e := c.entries[c.evictionIndex+evictionLookahead]
+	c.table.prefetchSlot(e.key.Hash)
+	if e.isDirty() {
+		e.key.PrefetchCandidates()
+		prefetch.OwnValue(&c.changes.elements[e.changeIndex-1])
 	}
 }
 
-// removeEntry requires shard.mutex, and that e is at slotIndex and not pinned.
-func (c *keyCache) removeEntry(slotIndex int, e *entry) {
-	e.shard.table.removeAt(slotIndex)
-	e.shard.cost -= e.cost
+// storeEntry appends the state of the dirty entry e to the state log. Without mayWait it returns false while a scan reads the key's table.
+func (s *Store) storeEntry(e *entry, mayWait bool) bool {
+	stored, isStored := s.states.PutState(&e.key, &e.state, &e.summary, s.getDigest(e), &e.stored, mayWait)
+	if isStored {
+		s.checkpointer.dirty.keys.moveKey(e.key.Name, &e.stored.Summary, &e.summary)
+		e.stored = stored
+		s.cache.changes.removeEntry(e)
+	}
+	return isStored
 }
 
-func (c *keyCache) getTotals() (cost, missCount int64) {
-	for index := range c.shards {
-		shard := &c.shards[index]
-		shard.mutex.Lock()
-		cost, missCount = cost+shard.cost, missCount+shard.missCount
-		shard.mutex.Unlock()
+// getDigest returns 0 unless the state of e IsSettled.
+func (s *Store) getDigest(e *entry) uint64 {
+	if e.digest == 0 {
+		e.digest = s.states.ComputeDigest(e.key.Name, &e.state)
 	}
-	return cost, missCount
+	return e.digest
 }

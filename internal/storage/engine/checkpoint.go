@@ -13,7 +13,6 @@ type generation uint64
 // dirtySet is what has changed since the last checkpoint began. It is guarded by Store.mutex.
 type dirtySet struct {
 	generation generation
-	entries    []*entry
 	partitions []*partitionState
 	usage      []*usageCounter
 	segments   []*segment
@@ -21,8 +20,7 @@ type dirtySet struct {
 	releases   map[logrecord.BlobID]struct{}
 	named      map[string]struct{}
 	unindexed  *unindexedKeys
-	// moveRecords holds the state records of the fragments that compaction has moved in the tables.
-	moveRecords []byte
+	keys       keyBatch
 
 	memoryBytes, logBytes int64
 	// The thresholds are random, so that the servers of a partition do not all checkpoint at once.
@@ -31,37 +29,35 @@ type dirtySet struct {
 	isScheduled, isDue bool
 }
 
-// checkpoint is the state of the store at one log position, on its way to the disk. Key states
-// are copied on write: each is encoded by the checkpointer or by its next change, whichever is first.
+// checkpoint is the state of the store at one log position, on its way to the disk.
 type checkpoint struct {
 	dirtySet
-	keyBatch
+	// Batch is that of dirtySet.keys, to which the checkpoint adds everything but key states.
+	*indexdb.Batch
+	states *statelog.Batch
 	header checkpointRecord
 	// allNamed holds every named record, for the checkpointCopy.
 	allNamed map[string][]byte
 	value    []byte
 }
 
-// keyBatch collects changed keys: their states for the state log, and their order for the index.
+// keyBatch collects the changes of the order of the keys, for the index.
 type keyBatch struct {
 	indexdb.Batch
-	states *statelog.Batch
-	key    []byte
+	key []byte
 }
 
-// putEntry replaces e.indexed by the current state. An overwrite or a tag update leaves the index unchanged.
-func (b *keyBatch) putEntry(e *entry) {
-	before, after := getStateTable(&e.indexed), getStateTable(&e.summary)
+// moveKey follows a new state record of key. An overwrite or a tag update leaves the index unchanged.
+func (b *keyBatch) moveKey(key string, previous, current *statelog.Summary) {
+	before, after := getStateTable(previous), getStateTable(current)
 	if before != after && before != 0 {
-		b.key = indexdb.AppendKey(b.key[:0], before, e.key)
+		b.key = indexdb.AppendKey(b.key[:0], before, key)
 		b.Put(b.key, nil)
 	}
 	if before != after && after != 0 {
-		b.key = indexdb.AppendKey(b.key[:0], after, e.key)
+		b.key = indexdb.AppendKey(b.key[:0], after, key)
 		b.Set(b.key, nil)
 	}
-	e.indexedBytes = b.states.PutState(e.key, e.hash, &e.state, &e.summary, statelog.StoredState{Summary: e.indexed, LiveBytes: e.indexedBytes})
-	e.indexed = e.summary
 }
 
 func (c *checkpoint) putCount(table byte, id, count uint64) {

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -75,7 +76,7 @@ func (cp *checkpointer) newDirtySet(g generation) dirtySet {
 	}
 }
 
-// scheduleCheckpoint is called after every change. It requires Store.mutex, as do the next two functions.
+// scheduleCheckpoint is called after every change. It requires Store.mutex, as does the next function.
 func (cp *checkpointer) scheduleCheckpoint() {
 	s := cp.store
 	d := &cp.dirty
@@ -101,25 +102,15 @@ func (cp *checkpointer) scheduleCheckpoint() {
 	}
 }
 
-// markEntryDirty pins e until the next checkpoint is durable.
+// markEntryDirty makes the next checkpoint include the state of e, whose cost has risen by growth.
 func (cp *checkpointer) markEntryDirty(e *entry, growth int64) {
-	if e.generation != cp.dirty.generation {
-		e.generation, growth = cp.dirty.generation, e.cost
-		e.pinCount.Add(1)
-		cp.dirty.entries = append(cp.dirty.entries, e)
+	if cp.store.cache.changes.putEntry(e) {
+		growth = e.getCost()
 	}
 	cp.dirty.memoryBytes += growth
-	cp.scheduleCheckpoint()
-}
-
-// captureEntry encodes e into the unfinished checkpoint, if it belongs there and is not yet in it.
-func (cp *checkpointer) captureEntry(e *entry) {
-	c := cp.unfinished
-	if c == nil || e.generation != c.generation || e.capturedGeneration == c.generation {
-		return
+	if growth != 0 {
+		cp.scheduleCheckpoint()
 	}
-	c.putEntry(e)
-	e.capturedGeneration = c.generation
 }
 
 func (cp *checkpointer) run() {
@@ -177,14 +168,13 @@ func (cp *checkpointer) writeCheckpoint() error {
 		}
 	}
 	cp.beginCheckpoint()
-	cp.captureEntries()
 	return cp.finishCheckpoint()
 }
 
-// beginCheckpoint fixes the log position, between two groups, and encodes everything but key states.
+// beginCheckpoint fixes the log position, between two groups, and encodes everything that has changed.
 func (cp *checkpointer) beginCheckpoint() {
 	s := cp.store
-	c := &checkpoint{keyBatch: keyBatch{states: &cp.stateBatch}}
+	c := &checkpoint{states: &cp.stateBatch}
 	s.mutex.Lock()
 	allowanceBytes := cp.getStateAllowance()
 	s.mutex.Unlock()
@@ -192,20 +182,19 @@ func (cp *checkpointer) beginCheckpoint() {
 	if err := c.states.CopyOldestRecords(s.states, allowanceBytes, maxCopiedBytes, new(s.beginTimeSlice()).advance); err != nil {
 		s.logFailure("cannot compact the state log", s.handleStateError(err))
 	}
-	s.delayCopies(int64(c.states.CopiedBytes))
-	// The batch is allocated in advance, because growing it would copy it under Store.mutex. A state
-	// takes about an eighth of the cost of an entry.
-	const costPerBatchByte = 8
-	s.mutex.Lock()
-	byteCount, entryCount := int(cp.dirty.memoryBytes/costPerBatchByte)+len(cp.dirty.moveRecords), len(cp.dirty.entries)
-	s.mutex.Unlock()
-	c.states.ReserveCapacity(byteCount, entryCount+entryCount/8)
+	s.delayCopies(c.states.CopiedBytes)
+	cp.storeEntriesInChunks()
 
 	s.committer.applyMutex.Lock()
 	defer s.committer.applyMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for len(s.cache.changes.elements) != 0 {
+		s.storeEntry(s.cache.changes.elements[len(s.cache.changes.elements)-1].entry, true)
+	}
+	c.states.Seal()
 	c.dirtySet, cp.dirty, cp.unfinished = cp.dirty, cp.newDirtySet(cp.dirty.generation+1), c
+	c.Batch = &c.keys.Batch
 	cp.updateCheckpointBytes()
 	if c.states.IsCopyLimited {
 		cp.dirty.dueMemoryBytes /= copyMemoryDivisor
@@ -216,13 +205,11 @@ func (cp *checkpointer) beginCheckpoint() {
 
 	c.header = checkpointRecord{s.applied, append(slices.Clip(s.earlierBoots), Position{s.options.Boot, s.sequence}), &c.states.Next, s.copyBytes}
 	c.allNamed = maps.Clone(s.named)
-	// The moves precede the states, because a key is not moved in the table once it has changed.
-	c.states.Data = append(c.states.Data, c.moveRecords...)
 	for _, p := range c.partitions {
 		c.value = appendPartition(c.value[:0], p)
 		c.Put(indexdb.FormatNumericKey(indexdb.TablePartition, uint64(p.id)), c.value)
 	}
-	putUsage(&c.keyBatch.Batch, c.usage)
+	putUsage(c.Batch, c.usage)
 	for _, g := range c.segments {
 		c.putSegment(g)
 	}
@@ -241,7 +228,7 @@ func (cp *checkpointer) beginCheckpoint() {
 	}
 }
 
-// finishCheckpoint writes cp.unfinished, and then lets the cache forget what the state log has.
+// finishCheckpoint writes cp.unfinished.
 func (cp *checkpointer) finishCheckpoint() error {
 	s := cp.store
 	c := cp.unfinished
@@ -253,13 +240,13 @@ func (cp *checkpointer) finishCheckpoint() error {
 	}
 	c.Put([]byte{indexdb.TableCheckpoint}, c.header.encode())
 	s.index.SetBusy(c.isDue)
-	if err := s.index.Write(&c.Batch); err != nil {
+	if err := s.index.Write(c.Batch); err != nil {
 		return err
 	}
 	if err := cp.writeCheckpointCopy(checkpointCopy{c.header, c.allNamed}); err != nil {
 		return err
 	}
-	if err := c.states.Publish(new(s.beginTimeSlice()).advance); err != nil {
+	if err := c.states.Commit(); err != nil {
 		s.logFailure("cannot delete a file of the state log", err)
 	}
 	s.measureIndex()
@@ -275,13 +262,6 @@ func (cp *checkpointer) finishCheckpoint() error {
 		s.evictBlob(b)
 	}
 	s.mutex.Unlock()
-	cp.visitInChunks(c.entries, func(chunk []*entry) {
-		cp.releaseEntries(chunk, c.generation)
-		// The next checkpoint will probably need the memory for as many other keys.
-		if c.memoryBytes >= c.dueMemoryBytes {
-			s.cache.evictEntries(chunk)
-		}
-	})
 	s.compactor.wakeup.notify()
 	cp.finished.notify()
 	return nil
@@ -293,39 +273,26 @@ func (s *Store) measureIndex() {
 	s.counters.indexBytes.Store(s.index.GetDiskBytes() + s.states.GetDiskBytes())
 }
 
-func (cp *checkpointer) captureEntries() {
-	cp.visitInChunks(cp.unfinished.entries, func(chunk []*entry) {
-		for _, e := range chunk {
-			e.addresses.prefetchState(true)
+// storeEntriesInChunks writes back most dirty entries without holding Store.mutex for long, so that few remain for the start of the checkpoint.
+func (cp *checkpointer) storeEntriesInChunks() {
+	s := cp.store
+	slice := s.beginTimeSlice()
+	// Removing a change fills its element with the last one, which is new or has been skipped.
+	for index := math.MaxInt; index > 0; slice.advance(entriesPerLock) {
+		s.mutex.Lock()
+		index = min(index, len(s.cache.changes.elements))
+		chunk := s.cache.changes.elements[max(index-entriesPerLock, 0):index]
+		for _, change := range chunk {
+			prefetch.OwnValue(change.entry)
 		}
-		cp.store.mutex.Lock()
-		defer cp.store.mutex.Unlock()
-		for _, e := range chunk {
-			cp.captureEntry(e)
+		for _, change := range chunk {
+			change.entry.key.PrefetchCandidates()
 		}
-	})
-}
-
-// releaseEntries unpins the entries of a durable checkpoint.
-func (cp *checkpointer) releaseEntries(entries []*entry, durable generation) {
-	cp.store.mutex.Lock()
-	defer cp.store.mutex.Unlock()
-	for _, e := range entries {
-		if e.generation == durable {
-			e.unlinkChange()
+		for range chunk {
+			index--
+			s.storeEntry(s.cache.changes.elements[index].entry, false)
 		}
-		e.unpin()
-	}
-}
-
-func (cp *checkpointer) visitInChunks(entries []*entry, visit func(chunk []*entry)) {
-	slice := cp.store.beginTimeSlice()
-	for chunk := range slices.Chunk(entries, entriesPerLock) {
-		for _, e := range chunk {
-			prefetch.OwnValue(e)
-		}
-		visit(chunk)
-		slice.advance(len(chunk))
+		s.mutex.Unlock()
 	}
 }
 

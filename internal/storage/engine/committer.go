@@ -218,7 +218,6 @@ func (c *committer) applyGroup(operations []*operation, writeErr error) (flusher
 		queuedBytes += o.queuedBytes
 	}
 	s.queue.releaseBytes(queuedBytes)
-	s.prefetchPartitions(len(operations))
 	for index, o := range operations {
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState

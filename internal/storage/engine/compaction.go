@@ -118,7 +118,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 }
 
 func (c *compaction) newLookahead() statelog.Lookahead {
-	return statelog.Lookahead{Index: c.store.states, PrefetchCache: c.store.cache.prefetchSlots, Kind: byte(logrecord.KindFragment), Alignment: 1}
+	return statelog.Lookahead{Index: c.store.states, Kind: byte(logrecord.KindFragment), Alignment: 1}
 }
 
 func (c *compaction) hasLiveRecords(g *segment) bool {
@@ -249,25 +249,23 @@ func (s *Store) delayCopies(byteCount int64) {
 }
 
 // moveTableFragment is moveFragment without the key state. It returns false if the table does not have
-// the fragment, or if a change of the key is on its way there.
+// the fragment, if a change of the key is on its way there, or while a scan reads the table.
 func (co *compactor) moveTableFragment(o *operation) bool {
-	s := co.store
-	shard, hash := s.findShard(o.Key)
-	r := statelog.Record{Kind: statelog.KindMove, Key: o.Key, Source: statelog.GetAddress(o.MovedFrom), Fragment: statelog.GetAddress(o.location)}
-	table := s.states.FindTable(o.Key)
+	s, key := co.store, co.store.ResolveKey(o.Key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, o.Key)
-	if e != nil && e.pinCount.Load() != 0 || !table.MoveFragment(statelog.GetFingerprint(hash), r.Source, r.Fragment) {
+	e := s.cache.table.find(key.Hash, key.Name)
+	if e != nil && e.isDirty() {
+		return false
+	}
+	recordBytes := s.states.TryMoveFragment(&key, statelog.GetAddress(o.MovedFrom), statelog.GetAddress(o.location))
+	if recordBytes == 0 {
 		return false
 	}
 	if e != nil {
 		e.state.Fragments[0].Location = o.location
 	}
-	s.checkpointer.dirty.moveRecords = r.AppendTo(s.checkpointer.dirty.moveRecords, s.states.Log.Salt)
-	s.checkpointer.dirty.memoryBytes += heapFactor * int64(r.GetLiveBytes())
+	s.checkpointer.dirty.memoryBytes += heapFactor * int64(recordBytes)
 	s.space.addLiveRecord(o.location)
 	s.space.removeLiveRecord(o.MovedFrom)
 	s.checkpointer.scheduleCheckpoint()
@@ -296,20 +294,19 @@ func (c *compaction) isRecordLive(r *logrecord.Record, location protocol.Locatio
 
 // isFragmentLive reads a state only if its key has several fragments.
 func (c *compaction) isFragmentLive(key string, location protocol.Location) (isLive bool, err error) {
-	s, needsState := c.store, false
-	shard, hash := s.findShard(key)
-	shard.mutex.Lock()
-	if e := shard.table.find(hash, key); e != nil {
+	s, resolved, needsState := c.store, c.store.ResolveKey(key), false
+	s.mutex.Lock()
+	if e := s.cache.table.find(resolved.Hash, key); e != nil {
 		isLive = findFragmentAt(&e.state, location) >= 0
 	} else {
-		var storage [2]statelog.TableEntry
-		for _, candidate := range s.states.AppendCandidates(storage[:0], hash, key) {
+		for _, candidate := range resolved.GetCandidates() {
 			isLive, needsState = isLive || candidate.Fragment == statelog.GetAddress(location), needsState || candidate.Fragment == statelog.SeveralFragments
 		}
 	}
-	shard.mutex.Unlock()
+	s.mutex.Unlock()
 	if needsState {
-		err = s.loadEntry(key, false, func(e *entry) { isLive = findFragmentAt(&e.state, location) >= 0 })
+		state, err := s.GetState(key)
+		return findFragmentAt(&state, location) >= 0, err
 	}
-	return isLive, err
+	return isLive, nil
 }

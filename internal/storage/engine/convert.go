@@ -73,33 +73,43 @@ func (op *opener) copyFormerStates() error {
 // stateLoader adds new keys without the cache, while no checkpoint runs. The next checkpoint record commits them.
 type stateLoader struct {
 	keyBatch
-	store *Store
+	store          *Store
+	states         statelog.Batch
+	unwrittenBytes int64
 }
 
 func (s *Store) newStateLoader() *stateLoader {
-	l := &stateLoader{keyBatch{states: new(statelog.Batch)}, s}
+	l := &stateLoader{store: s}
 	l.states.Reset(s.states)
 	return l
 }
 
 func (l *stateLoader) addState(key string, state *protocol.KeyState, summary statelog.Summary) error {
-	l.store.replaceUsage(summary.Partition, key, nil, state.State.Marker)
-	l.putEntry(&entry{key: key, hash: l.store.states.HashKey(key), state: *state, summary: summary})
-	if int64(len(l.states.Data)) < l.store.options.SegmentBytes {
+	s, resolved := l.store, l.store.ResolveKey(key)
+	s.mutex.Lock()
+	s.addUsage(s.getPartition(summary.Partition), key, getObjectUsage(state.State.Marker))
+	stored, _ := s.states.PutState(&resolved, state, &summary, s.states.ComputeDigest(key, state), new(statelog.StoredState), true)
+	s.mutex.Unlock()
+	l.moveKey(key, new(statelog.Summary), &summary)
+	l.unwrittenBytes += int64(stored.LiveBytes)
+	if l.unwrittenBytes < s.options.SegmentBytes {
 		return nil
 	}
 	return l.flush()
 }
 
 func (l *stateLoader) flush() error {
+	l.store.mutex.Lock()
+	l.states.Seal()
+	l.store.mutex.Unlock()
 	if err := l.states.Write(); err != nil {
 		return err
 	}
 	if err := l.store.index.Write(&l.Batch); err != nil {
 		return err
 	}
-	err := l.states.Publish(func(int) {})
-	l.Batch = indexdb.Batch{}
+	err := l.states.Commit()
+	l.Batch, l.unwrittenBytes = indexdb.Batch{}, 0
 	l.states.Reset(l.store.states)
 	return err
 }

@@ -238,13 +238,13 @@ func TestCheckpointExcludesLaterChanges(t *testing.T) {
 	s.checkpointer.beginCheckpoint()
 	writeVersion(t, s, "key", 2, 200)
 	waitForBarrier(t, s)
-	s.checkpointer.captureEntries()
 	require.NoError(t, s.checkpointer.finishCheckpoint())
 
-	var stored ViewBuffer
-	_, err := s.readState("key", s.states.AppendCandidates(nil, s.states.HashKey("key"), "key"), &stored, true)
+	var record statelog.Record
+	require.NoError(t, (&statelog.Reader{Log: &s.states.Log, Position: s.states.Committed.Start}).ReadRecord(&record))
+	stored, _, err := statelog.DecodeKeyState(record.Value, s.states.Log.Boots)
 	require.NoError(t, err)
-	require.Equal(t, newStateID(1), stored.State.State.ID)
+	require.Equal(t, newStateID(1), stored.State.ID)
 	restarted := openStore(t, newTestOptions(cloneSynced(fileSystem)))
 	requireVersion(t, restarted, "key", 2, 200)
 	requireNoLeak(t, restarted)

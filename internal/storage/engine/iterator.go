@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/google/btree"
@@ -16,9 +17,10 @@ type unindexedKeys struct {
 	// keys is only appended to, under Store.mutex.
 	keys []string
 
-	// mutex guards sorted, which holds a prefix of keys.
-	mutex  sync.Mutex
-	sorted *btree.BTreeG[string]
+	// mutex guards sorted, which holds the first sortedCount keys. A key can occur more than once.
+	mutex       sync.Mutex
+	sorted      *btree.BTreeG[string]
+	sortedCount int
 }
 
 // sortKeys takes a value of u.keys, and returns a tree with at least those keys.
@@ -29,8 +31,9 @@ func (u *unindexedKeys) sortKeys(keys []string) *btree.BTreeG[string] {
 	if u.sorted == nil {
 		u.sorted = btree.NewOrderedG[string](degree)
 	}
-	for _, key := range keys[min(u.sorted.Len(), len(keys)):] {
+	for _, key := range keys[min(u.sortedCount, len(keys)):] {
 		u.sorted.ReplaceOrInsert(key)
+		u.sortedCount++
 	}
 	return u.sorted.Clone()
 }
@@ -140,7 +143,7 @@ func (i *KeyIterator) ReadItem(key string) (Item, bool) {
 	if i.err != nil {
 		return Item{}, false
 	}
-	item, summary, err := i.store.readItem(key)
+	item, summary, err := i.store.readItem(strings.Clone(key))
 	i.err = err
 	return item, err == nil && i.isVisible(summary)
 }

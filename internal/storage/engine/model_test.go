@@ -37,7 +37,7 @@ func (m *model) clone() *model {
 	clone := &model{make(map[string]*protocol.KeyState), maps.Clone(m.named)}
 	for key, state := range m.states {
 		clone.states[key] = new(protocol.KeyState)
-		copyKeyState(clone.states[key], state)
+		statelog.CopyKeyState(clone.states[key], state)
 	}
 	return clone
 }

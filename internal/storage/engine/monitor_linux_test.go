@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
 )
 
@@ -28,7 +27,7 @@ func TestStalledDiskGetsNoNonBlockingReads(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, s.VerifyFragment("uncached", &item.State.Fragments[0]))
 	countReads := func() (count int) {
-		if s.TryView("uncached", new(ViewBuffer), func(*protocol.KeyState) {}) {
+		if s.ViewState(new(s.ResolveKey("uncached")), new(ViewBuffer), 0) == nil {
 			count++
 		}
 		if _, err := s.TryReadFragment(nil, "uncached", &item.State.Fragments[0]); err == nil {

@@ -2,7 +2,7 @@ package engine
 
 import (
 	"slices"
-	"unsafe"
+	"strings"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
@@ -15,18 +15,9 @@ type partitionState struct {
 	keyCounts    [statelog.CountedFilterCount]int64
 	lastSequence Sequence
 	generation   generation
-	// changes holds, in no order, the entries whose latest change the key tables may lack.
-	changes []recentChange
 	// usage is indexed by usageCounter.prefix. recentUsage, if not nil, saves the cache misses of a lookup.
 	usage       map[string]*usageCounter
 	recentUsage *usageCounter
-}
-
-// recentChange repeats a part of the summary of entry, so that a scan reads consecutive memory.
-type recentChange struct {
-	entry    *entry
-	sequence Sequence
-	matches  [statelog.FilterCount]bool
 }
 
 // getPartition requires Store.mutex, as do the functions below up to PartitionStats.
@@ -39,26 +30,27 @@ func (s *Store) getPartition(id protocol.PartitionID) *partitionState {
 	return p
 }
 
-// recordChange updates what the scans use after the summary of e has changed from before.
-func (s *Store) recordChange(e *entry, before statelog.Summary) {
-	p := e.changeList
-	if p == nil || p.id != e.summary.Partition {
-		e.unlinkChange()
-		p = s.getPartition(e.summary.Partition)
-		e.changeList, e.changeIndex, p.changes = p, len(p.changes), append(p.changes, recentChange{entry: e})
-		storeAddress(&e.addresses.partition, unsafe.Pointer(p))
-		storeAddress(&e.addresses.change, unsafe.Pointer(&p.changes[e.changeIndex]))
+// recordChange updates the counters, and what the scans use, after the state of e has changed from before, which had usageBefore.
+func (s *Store) recordChange(e *entry, before *statelog.Summary, usageBefore objectUsage) {
+	if e.partition == nil || e.partition.id != e.summary.Partition {
+		e.partition = s.getPartition(e.summary.Partition)
 	}
+	p, usage := e.partition, getObjectUsage(e.state.State.Marker)
 	if before.Exists() && before.Partition != p.id {
-		s.countKey(s.getPartition(before.Partition), &before, -1)
-	} else {
-		s.countKey(p, &before, -1)
+		previous := s.getPartition(before.Partition)
+		s.countKey(previous, before, -1)
+		s.addUsage(previous, e.key.Name, objectUsage{}.subtract(usageBefore))
+		s.countKey(p, &e.summary, 1)
+		usageBefore = objectUsage{}
+	} else if before.Matches != e.summary.Matches {
+		s.countKey(p, before, -1)
+		s.countKey(p, &e.summary, 1)
 	}
-	s.countKey(p, &e.summary, 1)
-	change := &p.changes[e.changeIndex]
-	p.lastSequence, change.sequence, change.matches = e.summary.Sequence, e.summary.Sequence, e.summary.Matches
-	if d := &s.checkpointer.dirty; e.unindexedGeneration != d.generation && e.summary.Exists() && getStateTable(&before) != getStateTable(&e.summary) {
-		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, e.key)
+	s.addUsage(p, e.key.Name, usage.subtract(usageBefore))
+	p.lastSequence = e.summary.Sequence
+	s.markPartitionDirty(p)
+	if d := &s.checkpointer.dirty; getStateTable(before) != getStateTable(&e.summary) && e.unindexedGeneration != d.generation && e.summary.Exists() {
+		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, strings.Clone(e.key.Name))
 	}
 }
 
@@ -69,23 +61,13 @@ func (s *Store) countKey(p *partitionState, summary *statelog.Summary, delta int
 			s.keyCounts[filter] += delta
 		}
 	}
+	s.markPartitionDirty(p)
+}
+
+func (s *Store) markPartitionDirty(p *partitionState) {
 	if p.generation != s.checkpointer.dirty.generation {
 		p.generation = s.checkpointer.dirty.generation
 		s.checkpointer.dirty.partitions = append(s.checkpointer.dirty.partitions, p)
-	}
-}
-
-func (e *entry) unlinkChange() {
-	p := e.changeList
-	if p == nil {
-		return
-	}
-	last := len(p.changes) - 1
-	p.changes[last].entry.changeIndex = e.changeIndex
-	p.changes[e.changeIndex], p.changes[last] = p.changes[last], recentChange{}
-	p.changes, e.changeList = p.changes[:last], nil
-	if last == 0 {
-		p.changes = nil
 	}
 }
 

@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"ecstore/internal/protocol"
-	"ecstore/internal/storage/engine/statelog"
-)
+import "ecstore/internal/protocol"
 
 // PeekKey returns a key at or below the result of Next, without reading a state, or false at the end.
 func (i *KeyIterator) PeekKey() (string, bool) {
@@ -12,29 +9,17 @@ func (i *KeyIterator) PeekKey() (string, bool) {
 	return key, isFound && i.err == nil
 }
 
-// ViewKey is ReadItem without an allocation. visit has the restrictions of Store.TryView.
+// ViewKey is ReadItem without an allocation. The state is valid only during visit.
 func (i *KeyIterator) ViewKey(key string, visit func(protocol.PartitionID, *protocol.KeyState)) {
 	const stepsPerRead = 2
 	i.slice.advance(stepsPerRead)
 	if i.err != nil {
 		return
 	}
-	visitIfVisible := func(summary statelog.Summary, state *protocol.KeyState) {
-		if i.isVisible(summary) {
-			visit(summary.Partition, state)
-		}
-	}
-	shard, hash := i.store.findShard(key)
-	var stored statelog.StoredState
-	isRead := false
-	shard.mutex.Lock()
-	if shard.table.find(hash, key) == nil {
-		stored, isRead = i.store.tryReadState(shard, hash, key, &i.view)
-	}
-	shard.mutex.Unlock()
-	if isRead {
-		visitIfVisible(stored.Summary, &i.view.State)
-	} else {
-		i.err = i.store.loadEntry(key, false, func(e *entry) { visitIfVisible(e.summary, &e.state) })
+	resolved := i.store.ResolveKey(key)
+	summary, err := i.store.viewState(&resolved, &i.view, ViewMayBlock)
+	i.err = err
+	if err == nil && i.isVisible(summary) {
+		visit(summary.Partition, &i.view.State)
 	}
 }

@@ -24,7 +24,7 @@ func (s *Store) prepareOperations(operations []*operation) {
 	var misses []*operation
 	for _, o := range operations {
 		if o.entry == nil && o.HasKeyState() {
-			o.entry = s.tryPinEntry(o.Key)
+			o.entry = s.tryPinEntry(new(s.ResolveKey(o.Key)))
 		}
 		if (o.entry == nil && o.HasKeyState()) || o.BelongsToBlob() {
 			misses = append(misses, o)

@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
+	"ecstore/internal/storage/engine/statelog"
 )
 
 const (
@@ -50,6 +51,8 @@ type operation struct {
 	err      error
 
 	sizeClass int
+	// stateMemory backs Mutation.State of a submitted commit. It stays with the operation, as does the capacity of encoded.
+	stateMemory *statelog.StateMemory
 }
 
 func (o *operation) isBulk() bool { return o.HasFragmentBytes() && len(o.encoded) > maxTileRecordBytes }
@@ -70,6 +73,14 @@ func newOperation(payloadBytes int) *operation {
 	return o
 }
 
+// adoptState makes o independent of the marker and the values of its caller.
+func (o *operation) adoptState() {
+	if o.stateMemory == nil {
+		o.stateMemory = new(statelog.StateMemory)
+	}
+	o.stateMemory.Adopt(&o.Mutation.State)
+}
+
 func (s *Store) unpinDependencies(o *operation) {
 	if o.entry != nil {
 		o.entry.unpin()
@@ -83,7 +94,7 @@ func (s *Store) unpinDependencies(o *operation) {
 // releaseOperation unpins what o holds, and returns it to its pool.
 func (s *Store) releaseOperation(o *operation) {
 	s.unpinDependencies(o)
-	*o = operation{encoded: o.encoded[:0], sizeClass: o.sizeClass}
+	*o = operation{encoded: o.encoded[:0], sizeClass: o.sizeClass, stateMemory: o.stateMemory}
 	operationPools[o.sizeClass].Put(o)
 }
 
@@ -146,13 +157,13 @@ func (q *operationQueue) appendOperation(o *operation) {
 
 // tryPushApplied queues the record of a change of e that was applied after the batch appliedBatch. It
 // returns false if the log order could differ from that, because another change of e is in a later batch.
-func (q *operationQueue) tryPushApplied(r *logrecord.Record, e *entry, appliedBatch uint64) bool {
+func (q *operationQueue) tryPushApplied(e *entry, partition protocol.PartitionID, mutation *protocol.Mutation, appliedBatch uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed || max(e.queuedBatch, q.unpinnedBatch) > appliedBatch || len(q.appliedRecords) >= eagerQueueBytes {
 		return false
 	}
-	extended := r.AppendTo(q.appliedRecords)
+	extended := logrecord.AppendMutation(q.appliedRecords, e.key.Name, partition, mutation)
 	q.charge(int64(len(extended)-len(q.appliedRecords)), true)
 	q.appliedRecords = extended
 	return true

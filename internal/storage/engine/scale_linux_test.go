@@ -209,7 +209,7 @@ func measureShare(b *testing.B, d *loadDriver) {
 	}{
 		{280, d.startOverwrite}, {467, d.startTagUpdate},
 		{fetchRate, func(index int) { startRead(index, true) }}, {33, func(index int) { startRead(index, false) }},
-		{667, func(index int) { s.TryGetDigest(d.getKey(index)) }},
+		{667, func(index int) { s.TryGetDigest(new(s.ResolveKey(d.getKey(index)))) }},
 	}
 	var startStats Stats
 	var startReadCount, startWriteCount float64

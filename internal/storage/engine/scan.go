@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
@@ -107,23 +108,24 @@ func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omi
 	start := s.ResolvePosition(after)
 	feed := s.snapshotFeed(partition, filter, omitted, start, max(limit, minFeedLength))
 	page := Page{Next: Position{s.options.Boot, start}, HasMore: true}
-	var memory []byte
 	for index := range feed.changes {
 		next := &feed.changes[index]
 		if len(page.Records) == limit {
 			return page, nil
 		}
-		var r statelog.Record
-		readItem := func() (Item, statelog.Summary, error) { return s.readItem(next.key) }
-		if next.stored.Fingerprint != 0 {
-			if err := s.states.Log.ReadRecord(&r, &next.stored, &memory, true); err != nil && s.states.GetCommitted().Start != feed.logStart {
-				return page, nil // Compaction may have moved the record, and the next page finds it.
-			} else if err != nil {
-				return Page{}, fmt.Errorf("scan partition=%d: %w", partition, s.handleStateError(err))
-			}
-			readItem = func() (Item, statelog.Summary, error) { return s.decodeItem(&r, &next.stored) }
+		var item Item
+		var summary statelog.Summary
+		var recordErr, err error
+		if next.stored.Fingerprint == 0 {
+			item, summary, err = s.readItem(next.key)
+		} else {
+			item, summary, recordErr, err = s.readStoredItem(&next.stored)
 		}
-		item, summary, err := readItem()
+		if recordErr != nil && s.states.GetCommitted().Start != feed.logStart {
+			return page, nil // Compaction may have moved the record, and the next page finds it.
+		} else if recordErr != nil {
+			err = s.handleStateError(recordErr)
+		}
 		if err != nil {
 			return Page{}, fmt.Errorf("scan partition=%d: %w", partition, err)
 		}
@@ -146,48 +148,41 @@ func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omi
 
 // IsLatestChange reports, without I/O, whether key has not changed since its change with sequence.
 func (s *Store) IsLatestChange(key string, sequence Sequence) bool {
-	shard, hash := s.findShard(key)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if e := shard.table.find(hash, key); e != nil {
+	resolved := s.ResolveKey(key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if e := s.cache.findEntry(&resolved); e != nil {
 		return e.summary.Sequence == sequence
 	}
-	var storage [2]statelog.TableEntry
-	return slices.ContainsFunc(s.states.AppendCandidates(storage[:0], hash, key), func(e statelog.TableEntry) bool { return e.GetSequence() == sequence })
+	return slices.ContainsFunc(resolved.GetCandidates(), func(e statelog.TableEntry) bool { return e.GetSequence() == sequence })
 }
 
 func (s *Store) snapshotFeed(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (feed feedSnapshot) {
-	// An entry leaves the list of changes only after the table has its state.
-	s.states.PublishMutex.RLock()
 	s.mutex.Lock()
 	feed.end, feed.logStart = s.sequence, s.states.Committed.Start
 	needsTables, isCounted := false, filter < statelog.CountedFilterCount
 	if p := s.partitions[partition]; p != nil && (!isCounted || p.keyCounts[filter] != 0) && p.lastSequence > start {
 		matchCount := int64(0)
-		for _, recent := range p.changes {
-			if !recent.matches[filter] {
+		for unstored := range s.cache.changes.listPartition(partition) {
+			if !unstored.matches[filter] {
 				continue
 			}
 			matchCount++
-			if recent.sequence <= start {
-				continue
-			}
-			if k := &recent.entry.state; omitted == 0 || !k.IsSettled() || k.Consensus != nil || !omitted.Contains(k.Fragments[0].Index) {
-				feed.changes = append(feed.changes, change{sequence: recent.sequence, key: recent.entry.key})
+			e := unstored.entry
+			if k := &e.state; unstored.sequence > start && (omitted == 0 || !k.IsSettled() || k.Consensus != nil || !omitted.Contains(k.Fragments[0].Index)) {
+				feed.changes = append(feed.changes, change{sequence: e.summary.Sequence, key: strings.Clone(e.key.Name)})
 			}
 		}
 		// A backlog usually has only writes in flight, which are all cached.
 		needsTables = !isCounted || matchCount != p.keyCounts[filter]
 	}
-	s.mutex.Unlock()
 	if needsTables {
-		for _, table := range s.states.PartitionTables[partition] {
-			for _, stored := range table.FindOldest(filter, omitted, start, limit+1) {
-				feed.changes = append(feed.changes, change{sequence: stored.GetSequence(), stored: stored})
-			}
+		for _, stored := range s.states.FindOldestAndUnlock(partition, filter, omitted, start, limit+1) {
+			feed.changes = append(feed.changes, change{sequence: stored.GetSequence(), stored: stored})
 		}
+	} else {
+		s.mutex.Unlock()
 	}
-	s.states.PublishMutex.RUnlock()
 	slices.SortFunc(feed.changes, func(a, b change) int { return cmp.Compare(a.sequence, b.sequence) })
 	feed.changes = slices.CompactFunc(feed.changes, func(a, b change) bool { return a.sequence == b.sequence })
 	feed.isTruncated = len(feed.changes) > limit

@@ -38,7 +38,7 @@ func (s *Store) writeSnapshot(position int64) error {
 	if err != nil {
 		return err
 	}
-	// The copy may have fragment moves that only the next checkpoint commits.
+	// The copy may reflect records that only the next checkpoint commits.
 	s.mutex.Lock()
 	required := s.checkpointer.dirty.generation
 	s.checkpointer.scheduleCheckpoint()

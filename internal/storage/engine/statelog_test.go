@@ -86,10 +86,10 @@ func TestDigestsAndAbsentKeysNeedNoRead(t *testing.T) {
 	require.NoError(t, errors.Join(landInPieces(s, "unconfirmed", 2, 1, 1), s.Apply("unconfirmed", testPartition, newCommit(2), nil)))
 	for _, isCached := range []bool{true, false} {
 		fileSystem.SetReadError(testDirectory, syscall.EIO)
-		digest, index, isFound := s.TryGetDigest("key")
+		digest, index, isFound := s.TryGetDigest(new(s.ResolveKey("key")))
 		require.True(t, isFound && index == 13)
 		require.Equal(t, digest.Key.ComputeDigest("key", new(newStateID(1))), digest.Sum)
-		_, _, isFound = s.TryGetDigest("unconfirmed")
+		_, _, isFound = s.TryGetDigest(new(s.ResolveKey("unconfirmed")))
 		require.False(t, isFound)
 		require.Nil(t, getState(t, s, "absent").State.Marker)
 		_, err := s.GetState("key")
@@ -101,7 +101,7 @@ func TestDigestsAndAbsentKeysNeedNoRead(t *testing.T) {
 		require.NoError(t, s.GetRecovery().Damage, "a read error is not damage")
 	}
 	require.NoError(t, s.Apply("key", testPartition, newCommit(3), nil))
-	_, _, isFound := s.TryGetDigest("key")
+	_, _, isFound := s.TryGetDigest(new(s.ResolveKey("key")))
 	require.False(t, isFound, "the table is older than the cache")
 }
 
@@ -312,7 +312,7 @@ func TestCheckpointBoundsTheMemoryOfItsCopies(t *testing.T) {
 	for s.checkpointer.stateBatch.CopiedBytes == 0 {
 		commitKeys("hot")
 	}
-	require.Less(t, s.checkpointer.stateBatch.CopiedBytes, statelog.MinCompactionBytes+2*valueBytes)
+	require.Less(t, s.checkpointer.stateBatch.CopiedBytes, int64(statelog.MinCompactionBytes+2*valueBytes))
 	require.Less(t, s.checkpointer.dirty.dueMemoryBytes, s.checkpointer.dueMemoryBytes/2, "compaction must outrun the writes")
 }
 
@@ -336,14 +336,13 @@ func TestIdleStateLogSettlesAtAFifthOfGarbage(t *testing.T) {
 }
 
 func findCollidingKeys(s *Store) (first, second string) {
-	seen := make(map[uint32]string)
+	seen := make(map[uint32]Key)
 	for number := 0; ; number++ {
-		key := fmt.Sprint("key", number)
-		fingerprint := statelog.GetFingerprint(s.states.HashKey(key))
-		if other, exists := seen[fingerprint]; exists && s.states.FindTable(other) == s.states.FindTable(key) {
-			return other, key
+		key := s.ResolveKey(fmt.Sprint("key", number))
+		if other, exists := seen[key.GetFingerprint()]; exists && other.Table == key.Table {
+			return other.Name, key.Name
 		}
-		seen[fingerprint] = key
+		seen[key.GetFingerprint()] = key
 	}
 }
 
@@ -356,14 +355,14 @@ func TestKeysWithOneFingerprintStaySeparate(t *testing.T) {
 	restart := func() {
 		require.NoError(t, s.Close())
 		s = openStore(t, options)
-		require.Equal(t, statelog.GetFingerprint(s.states.HashKey(first)), statelog.GetFingerprint(s.states.HashKey(second)))
+		require.Equal(t, new(s.ResolveKey(first)).GetFingerprint(), new(s.ResolveKey(second)).GetFingerprint())
 	}
 	writeVersion(t, s, first, 1, 100)
 	restart()
 	require.Nil(t, getState(t, s, second).State.Marker)
 	writeVersion(t, s, second, 2, 200)
 	restart()
-	_, _, hasDigest := s.TryGetDigest(first)
+	_, _, hasDigest := s.TryGetDigest(new(s.ResolveKey(first)))
 	require.False(t, hasDigest)
 	requireVersion(t, s, first, 1, 100)
 	writeVersion(t, s, second, 3, 300)

@@ -52,15 +52,14 @@ type FlashStats struct {
 }
 
 type counters struct {
-	retiredBytes                                                                 atomic.Int64
-	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount  atomic.Int64
-	compactedBytes, cacheMissCount, indexBytes, tableBytes, damagedFragmentCount atomic.Int64
+	retiredBytes                                                                atomic.Int64
+	commitCount, commitRecordCount, commitBytes, commitNanos, failedCommitCount atomic.Int64
+	compactedBytes, indexBytes, tableBytes, damagedFragmentCount                atomic.Int64
 }
 
 // GetStats does no I/O.
 func (s *Store) GetStats() Stats {
 	c, disk := &s.counters, s.capacity.disk.Load()
-	cacheBytes, missCount := s.cache.getTotals()
 	stats := Stats{
 		MaxKeyCount:          s.options.MaxKeyCount,
 		CapacityBytes:        disk.capacityBytes,
@@ -77,13 +76,12 @@ func (s *Store) GetStats() Stats {
 		FailedCommitCount:    c.failedCommitCount.Load(),
 		CheckpointCount:      int64(s.checkpointer.getDurableGeneration()),
 		CompactedBytes:       c.compactedBytes.Load(),
-		CacheBytes:           cacheBytes,
-		CacheMissCount:       c.cacheMissCount.Load() + missCount,
 		TableBytes:           c.tableBytes.Load(),
 		QueuedBytes:          s.queue.getStatus().byteCount,
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	stats.CacheBytes, stats.CacheMissCount = s.cache.byteCount+s.states.GetTailMemoryBytes(), s.cache.missCount
 	stats.KeyCount, stats.NeedsRepairCount = s.keyCounts[FilterAll], s.keyCounts[FilterNeedsRepair]
 	stats.ReclaimableCount, stats.CopyBytes = s.keyCounts[FilterReclaimable], s.copyBytes
 	for _, t := range s.listTiers() {

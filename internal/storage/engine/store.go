@@ -22,9 +22,8 @@ import (
 // changes the files.
 //
 // The lock order is compactor.mutex, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
-// statelog.Index.PublishMutex, Store.mutex, a cache shard, and then the mutex of one table. Only applyMutex is held during
-// completions, and only the mutexes of the compactor and of the capacityAccount are held during I/O. Reading a cached key
-// or a single-record fragment takes neither applyMutex nor Store.mutex.
+// Store.mutex, and then the mutex of a key table or of the queue. Only applyMutex is held during completions, and only the mutexes
+// of the compactor and of the capacityAccount are held during I/O. Every request takes Store.mutex, so no holder may take long.
 type Store struct {
 	// The fields of this block are immutable after Open.
 	options Options
@@ -39,7 +38,6 @@ type Store struct {
 	// opener is nil once Open has recovered the store.
 	opener *opener
 
-	cache    *keyCache
 	index    *indexdb.Index
 	states   *statelog.Index
 	monitor  *diskio.CallMonitor
@@ -54,8 +52,9 @@ type Store struct {
 	capacity     capacityAccount
 	watchdog     watchdog
 
-	// mutex serializes all changes of the in-memory state, and guards appliedState and space.
+	// mutex serializes all changes of the in-memory state, and guards appliedState, cache, space and the tables and the tail of states.
 	mutex sync.Mutex
+	cache keyCache
 	appliedState
 	space   spaceAccount
 	primary tier
@@ -89,10 +88,11 @@ type appliedState struct {
 }
 
 func newStore(options Options, root diskio.Directory) *Store {
-	indexCacheBytes, entryBytes := options.CacheBytes/8, options.CacheBytes/2
+	// The rest is for the uncommitted records beyond tailBytes, and for the garbage collector.
+	indexCacheBytes, entryCacheBytes, tailBytes := options.CacheBytes/8, options.CacheBytes/16, options.CacheBytes/2
 	s := &Store{
 		options: options, fs: options.FS, root: root, opened: time.Now(),
-		cache: newKeyCache(entryBytes), states: statelog.NewIndex(diskio.Directory{FS: root.FS, Path: root.GetPath(stateDirectoryName)}, options.PartitionCount, options.SegmentBytes),
+		cache: newKeyCache(entryCacheBytes),
 		segments: segmentTable{
 			fs:   options.FS,
 			byID: make(map[uint64]*segment), ids: make(map[uint32]uint64), open: make(map[*segment]struct{}),
@@ -109,6 +109,10 @@ func newStore(options Options, root diskio.Directory) *Store {
 		},
 		closing: make(chan struct{}), failureLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
+	s.states = statelog.NewIndex(statelog.IndexOptions{
+		Directory:      diskio.Directory{FS: root.FS, Path: root.GetPath(stateDirectoryName)},
+		PartitionCount: options.PartitionCount, SegmentBytes: options.SegmentBytes, TailBytes: tailBytes, Mutex: &s.mutex,
+	})
 	s.opener = &opener{store: s, salvaged: make(map[logrecord.BlobID]*salvagedBlob)}
 	s.space = spaceAccount{store: s, missing: make(map[*segment]bool)}
 	s.watchdog = watchdog{store: s, failures: make(chan error, 1), listingDue: newSignal()}
@@ -119,7 +123,7 @@ func newStore(options Options, root diskio.Directory) *Store {
 		s.bulk = newBulkTier(s)
 	}
 	s.committer.initialize(s)
-	s.checkpointer.initialize(s, entryBytes*5/8)
+	s.checkpointer.initialize(s, tailBytes*5/8)
 	s.index = indexdb.New(indexdb.Options{
 		FS: options.FS, Directory: root.GetPath(indexDirectoryName), CacheBytes: indexCacheBytes / heapFactor, Logger: options.Logger,
 		OnDamage: s.watchdog.handleIndexDamage, CheckDirectory: s.watchdog.checkDirectory,

@@ -156,7 +156,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "segment_bytes=1")
 	require.NoError(t, s.Close())
 	require.ErrorIs(t, s.Apply("key", 0, newCommit(1), nil), ErrClosed)
-	require.ErrorIs(t, s.View("uncached", new(ViewBuffer), func(*protocol.KeyState) {}), ErrClosed)
+	require.ErrorIs(t, s.ViewState(new(s.ResolveKey("uncached")), new(ViewBuffer), ViewMayBlock), ErrClosed)
 }
 
 func TestDirectoryIsLockedAndVersioned(t *testing.T) {
@@ -185,9 +185,8 @@ func TestCachedReadDoesNotAllocate(t *testing.T) {
 	var err error
 	var viewBuffer ViewBuffer
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
-		s.TryView("key", &viewBuffer, func(state *protocol.KeyState) {
-			fragments = s.AppendFragments(fragments[:0], "key", state, state.State.ID.Version.ID)
-		})
+		_ = s.ViewState(new(s.ResolveKey("key")), &viewBuffer, 0)
+		fragments = s.AppendFragments(fragments[:0], "key", &viewBuffer.State, viewBuffer.State.State.ID.Version.ID)
 		buffer, err = s.ReadFragment(buffer[:2], "key", &fragments[0])
 	}))
 	require.NoError(t, err)

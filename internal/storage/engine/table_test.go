@@ -17,21 +17,17 @@ func getCollidingHash(number int) uint64 { return uint64(number%23) * 0x9e3779b9
 
 func TestEntryTableMatchesMap(t *testing.T) {
 	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[int]*entry)
-	table := &newKeyCache(0).shards[0].table
+	table := newKeyCache(0).table
 	for range 20_000 {
 		number := random.IntN(60)
 		key, hash := fmt.Sprint(number), getCollidingHash(number)
 		require.True(t, expected[number] == table.find(hash, key), "key=%q", key)
 		if expected[number] == nil {
-			expected[number] = &entry{key: key}
+			expected[number] = &entry{key: Key{Name: key}}
 			table.insert(hash, expected[number])
 			continue
 		}
-		index := 0
-		for table.getSlots()[index].entry.Load() != expected[number] {
-			index++
-		}
-		table.removeAt(index)
+		table.remove(hash, expected[number])
 		delete(expected, number)
 	}
 	require.Equal(t, len(expected), table.count)

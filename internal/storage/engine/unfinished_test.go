@@ -45,14 +45,11 @@ func TestStateRecordAboveTheLargestSizeClassIsRead(t *testing.T) {
 	e, err := s.pinEntry("key")
 	require.NoError(t, err)
 	s.mutex.Lock()
-	s.checkpointer.captureEntry(e)
-	e.shard.mutex.Lock()
 	for number := uint64(2); number <= fragmentCount; number++ {
 		fragment := e.state.Fragments[0]
 		fragment.Version, fragment.Landed.Uptime = newVersionID(number), time.Hour
 		e.state.Fragments = append(e.state.Fragments, fragment)
 	}
-	e.shard.mutex.Unlock()
 	s.checkpointer.markEntryDirty(e, 0)
 	s.mutex.Unlock()
 	e.unpin()

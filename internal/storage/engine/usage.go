@@ -22,24 +22,29 @@ type usageCounter struct {
 	generation             generation
 }
 
-// getObjectUsage returns the contribution of marker, which may be nil, to a usageCounter.
-func getObjectUsage(marker *protocol.Marker) (objectCount, byteCount int64) {
+// objectUsage is a contribution to a usageCounter.
+type objectUsage struct{ objectCount, byteCount int64 }
+
+// getObjectUsage takes a marker that may be nil.
+func getObjectUsage(marker *protocol.Marker) objectUsage {
 	if marker == nil || marker.Deleted {
-		return 0, 0
+		return objectUsage{}
 	}
-	return 1, marker.Size
+	return objectUsage{1, marker.Size}
 }
 
-// replaceUsage records that the marker of key has changed. It requires Store.mutex, as do the next two functions.
-func (s *Store) replaceUsage(partition protocol.PartitionID, key string, before, after *protocol.Marker) {
-	countBefore, bytesBefore := getObjectUsage(before)
-	countAfter, bytesAfter := getObjectUsage(after)
-	if countBefore == countAfter && bytesBefore == bytesAfter {
+func (u objectUsage) subtract(other objectUsage) objectUsage {
+	return objectUsage{u.objectCount - other.objectCount, u.byteCount - other.byteCount}
+}
+
+// addUsage records a change of the marker of key. It requires Store.mutex, as do the next two functions.
+func (s *Store) addUsage(p *partitionState, key string, delta objectUsage) {
+	if delta == (objectUsage{}) {
 		return
 	}
-	counter := s.getPartition(partition).getUsageCounter(key[:strings.IndexByte(key, '/')+1])
-	counter.objectCount += countAfter - countBefore
-	counter.byteCount += bytesAfter - bytesBefore
+	counter := p.getUsageCounter(key[:strings.IndexByte(key, '/')+1])
+	counter.objectCount += delta.objectCount
+	counter.byteCount += delta.byteCount
 	if counter.generation != s.checkpointer.dirty.generation {
 		counter.generation, s.checkpointer.dirty.usage = s.checkpointer.dirty.generation, append(s.checkpointer.dirty.usage, counter)
 	}

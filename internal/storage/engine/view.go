@@ -5,191 +5,212 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
 )
 
-// ViewBuffer is the memory for a key state that View and TryView read from the disk. The zero value is ready for use.
+// Key is a key together with its hashes. It is valid for the store that has resolved it.
+type Key = statelog.Key
+
+// ResolveKey hashes name, which the result aliases.
+func (s *Store) ResolveKey(name string) Key { return s.states.ResolveKey(name) }
+
+// ViewBuffer receives the copy of a key state. The zero value is ready for use.
 type ViewBuffer = statelog.ViewBuffer
 
-// TryView calls visit with the state of key and returns true, unless that would wait for the disk. It
-// allocates only to grow buffer. An absent key has the zero state. visit runs under a lock: it
-// must not block, modify the state, or call any method of the store but AppendFragments. It may
-// retain the marker and the strings of the state until buffer is used again, and nothing else.
-func (s *Store) TryView(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) bool {
-	shard, hash := s.findShard(key)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if e := shard.table.find(hash, key); e != nil {
-		// A redundant store would invalidate the cache line on other cores.
-		if !e.isReferenced {
-			e.isReferenced = true
-		}
-		visit(&e.state)
-		return true
-	}
-	_, isRead := s.tryReadState(shard, hash, key, buffer)
-	if isRead {
-		visit(&buffer.State)
-	}
-	return isRead
+// ViewMode is a set of the flags below.
+type ViewMode uint8
+
+const (
+	// ViewMayBlock lets ViewState wait for the disk.
+	ViewMayBlock ViewMode = 1 << iota
+	// ViewPrecedesChange keeps the state decoded for a change that is about to follow.
+	ViewPrecedesChange
+)
+
+// ViewState copies the state of key to buffer.State, where it is valid until buffer is used again. An absent key has the zero state.
+// Without ViewMayBlock, it returns ErrWouldBlock instead of waiting for the disk, and instead of any other error.
+func (s *Store) ViewState(key *Key, buffer *ViewBuffer, mode ViewMode) error {
+	_, err := s.viewState(key, buffer, mode)
+	return err
 }
 
-// View is TryView that waits for the disk.
-func (s *Store) View(key string, buffer *ViewBuffer, visit func(*protocol.KeyState)) error {
-	if s.TryView(key, buffer, visit) {
-		return nil
+func (s *Store) viewState(key *Key, buffer *ViewBuffer, mode ViewMode) (summary statelog.Summary, _ error) {
+	var record storedRecord
+	mayBlock := mode&ViewMayBlock != 0
+	s.mutex.Lock()
+	e, err := s.findState(key, &record, mayBlock)
+	if err == nil && e == nil && mode&ViewPrecedesChange != 0 {
+		e, err = s.addEntry(key, &record)
 	}
-	return s.loadEntry(key, true, func(e *entry) { visit(&e.state) })
+	if e != nil {
+		summary = e.summary
+		buffer.CopyState(&e.state)
+	} else if err == nil {
+		var stored statelog.StoredState
+		stored, err = s.decodeState(&record, &buffer.State, &buffer.Memory)
+		summary = stored.Summary
+	}
+	s.mutex.Unlock()
+	return summary, s.wrapStateError(key, err, mayBlock)
 }
 
 // GetState returns a copy of the state of key.
-func (s *Store) GetState(key string) (state protocol.KeyState, err error) {
-	err = s.View(key, new(ViewBuffer), func(current *protocol.KeyState) { copyKeyState(&state, current) })
-	return state, err
+func (s *Store) GetState(key string) (protocol.KeyState, error) {
+	item, _, err := s.readItem(key)
+	return item.State, err
 }
 
-// findShard also returns the hash of key.
-func (s *Store) findShard(key string) (*cacheShard, uint64) {
-	hash := s.states.HashKey(key)
-	return &s.cache.shards[hash%shardCount], hash
+// readItem returns the current state of key without caching it, so that scans evict nothing. The item shares the memory of key.
+func (s *Store) readItem(key string) (Item, statelog.Summary, error) {
+	resolved, view := s.ResolveKey(key), new(ViewBuffer)
+	summary, err := s.viewState(&resolved, view, ViewMayBlock)
+	if err != nil {
+		return Item{}, statelog.Summary{}, err
+	}
+	return Item{Key: key, Partition: summary.Partition, Sequence: summary.Sequence, State: view.State}, summary, nil
 }
-
-var viewBuffers = sync.Pool{New: func() any { return new(ViewBuffer) }}
 
 // tryPinEntry is pinEntry that returns nil instead of waiting for the disk, and instead of an error.
-func (s *Store) tryPinEntry(key string) *entry {
-	shard, hash := s.findShard(key)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	e := shard.table.find(hash, key)
-	if e == nil {
-		// A read that misses the page cache starts its I/O even though it does not wait.
-		if s.committer.pacer.isCongested.Load() {
-			return nil
-		}
-		view := viewBuffers.Get().(*ViewBuffer)
-		defer viewBuffers.Put(view)
-		stored, isRead := s.tryReadState(shard, hash, key, view)
-		if !isRead {
-			return nil
-		}
-		e = s.cache.addEntry(shard, hash, key, &view.State, stored)
-		view.Marker, view.Text = nil, nil // The entry owns them.
-	}
-	e.pinCount.Add(1)
+func (s *Store) tryPinEntry(key *Key) *entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e, _ := s.pinEntryLocked(key, false)
 	return e
 }
 
-func (s *Store) pinEntry(key string) (pinned *entry, err error) {
-	err = s.loadEntry(key, true, func(e *entry) {
+func (s *Store) pinEntry(key string) (*entry, error) {
+	resolved := s.ResolveKey(key)
+	s.mutex.Lock()
+	e, err := s.pinEntryLocked(&resolved, true)
+	s.mutex.Unlock()
+	return e, s.wrapStateError(&resolved, err, true)
+}
+
+// pinEntryLocked may release Store.mutex for a time, as findState does.
+func (s *Store) pinEntryLocked(key *Key, mayBlock bool) (e *entry, err error) {
+	e = s.cache.findEntry(key)
+	if e == nil {
+		// A read that misses the page cache starts its I/O even though it does not wait.
+		if !mayBlock && s.committer.pacer.isCongested.Load() {
+			return nil, ErrWouldBlock
+		}
+		var record storedRecord
+		e, err = s.findState(key, &record, mayBlock)
+		if e == nil && err == nil {
+			e, err = s.addEntry(key, &record)
+		}
+	}
+	if e != nil {
 		e.pinCount.Add(1)
-		pinned = e
-	})
-	return pinned, err
+	}
+	return e, err
 }
 
-// readItem returns the current state of key without caching it, so that scans evict nothing.
-func (s *Store) readItem(key string) (item Item, summary statelog.Summary, err error) {
-	err = s.loadEntry(key, false, func(e *entry) {
-		item, summary = Item{Key: strings.Clone(key), Partition: e.summary.Partition, Sequence: e.summary.Sequence}, e.summary
-		copyKeyState(&item.State, &e.state)
-	})
-	return item, summary, err
+// storedRecord is the latest record of a key in the state log, with the entry of the table that locates it. Its kind is 0 for an absent key.
+type storedRecord struct {
+	statelog.Record
+	tableEntry statelog.TableEntry
 }
 
-// loadEntry calls visit, under the lock of the shard, with the current entry of key.
+// findState returns the entry of key, or else sets record, which is valid while the caller holds Store.mutex.
 //
-// The state log is read without a lock. Its record is current if the key is still not cached afterwards
-// and the table is unchanged, because a changed entry stays cached until the table has its state.
-func (s *Store) loadEntry(key string, shouldCache bool, visit func(*entry)) error {
-	shard, hash := s.findShard(key)
-	shard.mutex.Lock()
-	e := shard.table.find(hash, key)
-	for e == nil {
-		var before, after [2]statelog.TableEntry
-		candidates := s.states.AppendCandidates(before[:0], hash, key)
-		shard.mutex.Unlock()
-		var view ViewBuffer
-		stored, err := s.readState(key, candidates, &view, true)
-		s.counters.cacheMissCount.Add(int64(len(candidates)))
-		shard.mutex.Lock()
-		e = shard.table.find(hash, key)
-		switch {
-		case e != nil || !slices.Equal(candidates, s.states.AppendCandidates(after[:0], hash, key)):
-		case err != nil:
-			shard.mutex.Unlock()
-			return fmt.Errorf("read the state of key=%q: %w", key, s.handleStateError(err))
-		case shouldCache:
-			e = s.cache.addEntry(shard, hash, key, &view.State, stored)
-		default:
-			e = &entry{state: view.State, summary: stored.Summary}
+// It releases that mutex while it reads a file. The record is then current if the key is still not cached and the table
+// is unchanged, because a changed entry stays cached until the table has its state.
+func (s *Store) findState(key *Key, record *storedRecord, mayBlock bool) (*entry, error) {
+	for {
+		if e := s.cache.findEntry(key); e != nil {
+			return e, nil
+		}
+		if s.states.IsClosed.Load() {
+			return nil, ErrClosed
+		}
+		var storage [2]statelog.TableEntry
+		candidates := append(storage[:0], key.GetCandidates()...)
+		hasUnlocked, err := s.readCandidates(key, candidates, record, mayBlock)
+		if !hasUnlocked || s.cache.findEntry(key) == nil && slices.Equal(candidates, key.GetCandidates()) {
+			return nil, err
 		}
 	}
-	defer shard.mutex.Unlock()
-	visit(e)
-	return nil
 }
 
-// tryReadState requires shard.mutex, and that key is not cached: its table entry is then current.
-func (s *Store) tryReadState(shard *cacheShard, hash uint64, key string, view *ViewBuffer) (_ statelog.StoredState, isRead bool) {
-	const maxRetainedBytes = 16 << 10
-	var storage [2]statelog.TableEntry
-	candidates := s.states.AppendCandidates(storage[:0], hash, key)
-	stored, err := s.readState(key, candidates, view, false)
-	if cap(view.Record) > maxRetainedBytes {
-		view.Record = nil
-	}
-	if err == nil {
-		shard.missCount += int64(len(candidates))
-	}
-	return stored, err == nil
-}
-
-// readState overwrites view.state with the record of key among candidates, or with the zero state.
-func (s *Store) readState(key string, candidates []statelog.TableEntry, view *ViewBuffer, mayBlock bool) (statelog.StoredState, error) {
-	if s.states.IsClosed.Load() {
-		return statelog.StoredState{}, ErrClosed
-	}
+// readCandidates sets record to that of key among candidates.
+func (s *Store) readCandidates(key *Key, candidates []statelog.TableEntry, record *storedRecord, mayBlock bool) (hasUnlocked bool, _ error) {
 	for index := range candidates {
-		var r statelog.Record
-		if err := s.states.Log.ReadRecord(&r, &candidates[index], &view.Record, mayBlock); err != nil {
-			return statelog.StoredState{}, err
-		}
-		if r.Key == key {
-			return s.decodeState(&r, &candidates[index], view)
+		record.tableEntry = candidates[index]
+		isFromFile, err := s.readStateRecord(record, mayBlock)
+		hasUnlocked = hasUnlocked || isFromFile
+		if err != nil || record.Key == key.Name {
+			return hasUnlocked, err
 		}
 	}
-	view.State = protocol.KeyState{Fragments: view.State.Fragments[:0]}
-	return statelog.StoredState{}, nil
+	record.Kind = 0
+	return hasUnlocked, nil
 }
 
-// decodeState decodes r, the record of stored, into view.
-func (s *Store) decodeState(r *statelog.Record, stored *statelog.TableEntry, view *ViewBuffer) (statelog.StoredState, error) {
-	summary, err := view.Decode(r.Value, s.states.Log.Boots)
-	if address := stored.Fragment; err == nil && address != statelog.GetFragmentAddress(&view.State) {
-		location := &view.State.Fragments[0].Location
+// readStateRecord reads the record of record.tableEntry, with the locking of statelog.Index.ReadRecord. It is valid while the caller holds Store.mutex.
+func (s *Store) readStateRecord(record *storedRecord, mayBlock bool) (isFromFile bool, err error) {
+	c := &s.cache
+	var memory *[]byte
+	if last := len(c.readBuffers) - 1; last >= 0 {
+		memory, c.readBuffers = c.readBuffers[last], c.readBuffers[:last]
+	} else {
+		memory = new([]byte)
+	}
+	isFromFile, err = s.states.ReadRecord(&record.Record, &record.tableEntry, memory, mayBlock)
+	c.readBuffers = append(c.readBuffers, memory)
+	if isFromFile && err == nil {
+		c.missCount++
+	}
+	return isFromFile, err
+}
+
+// decodeState overwrites state with that of record, in memory. It requires Store.mutex.
+func (s *Store) decodeState(record *storedRecord, state *protocol.KeyState, memory *statelog.StateMemory) (statelog.StoredState, error) {
+	if record.Kind == 0 {
+		*state = protocol.KeyState{Fragments: state.Fragments[:0]}
+		return statelog.StoredState{}, nil
+	}
+	summary, err := memory.Decode(state, record.Value, s.states.Log.Boots)
+	if address := record.tableEntry.Fragment; err == nil && address != statelog.GetFragmentAddress(state) {
+		location := &state.Fragments[0].Location
 		location.Segment, location.Offset = s.segments.findID(address.Counter), address.Offset
 	}
-	return statelog.StoredState{Summary: summary, LiveBytes: r.GetLiveBytes()}, err
+	return statelog.StoredState{Summary: summary, LiveBytes: record.GetLiveBytes()}, err
 }
 
-// decodeItem is readItem for the key of r, the record of stored. It saves the read if that is still current.
-func (s *Store) decodeItem(r *statelog.Record, stored *statelog.TableEntry) (Item, statelog.Summary, error) {
-	var storage [2]statelog.TableEntry
-	shard, hash := s.findShard(r.Key)
-	shard.mutex.Lock()
-	isCurrent := shard.table.find(hash, r.Key) == nil && slices.Contains(s.states.AppendCandidates(storage[:0], hash, r.Key), *stored)
-	shard.mutex.Unlock()
-	if isCurrent {
-		var view ViewBuffer
-		if state, err := s.decodeState(r, stored, &view); err == nil {
-			return Item{Key: strings.Clone(r.Key), Partition: state.Summary.Partition, Sequence: state.Summary.Sequence, State: view.State}, state.Summary, nil
-		}
+// readStoredItem is readItem for the key of stored, which may be an old entry of the table.
+func (s *Store) readStoredItem(stored *statelog.TableEntry) (_ Item, _ statelog.Summary, readErr, err error) {
+	record, view := storedRecord{tableEntry: *stored}, new(ViewBuffer)
+	s.mutex.Lock()
+	if _, readErr = s.readStateRecord(&record, true); readErr != nil {
+		s.mutex.Unlock()
+		return Item{}, statelog.Summary{}, readErr, nil
 	}
-	return s.readItem(r.Key)
+	key := s.ResolveKey(strings.Clone(record.Key))
+	var state statelog.StoredState
+	isCurrent := s.cache.findEntry(&key) == nil && slices.Contains(key.GetCandidates(), *stored)
+	if isCurrent {
+		state, err = s.decodeState(&record, &view.State, &view.Memory)
+	}
+	s.mutex.Unlock()
+	if isCurrent && err == nil {
+		return Item{Key: key.Name, Partition: state.Summary.Partition, Sequence: state.Summary.Sequence, State: view.State}, state.Summary, nil, nil
+	}
+	item, summary, err := s.readItem(key.Name)
+	return item, summary, nil, err
+}
+
+// wrapStateError returns the error for the caller of a lookup of key. It must be called without Store.mutex.
+func (s *Store) wrapStateError(key *Key, err error, mayBlock bool) error {
+	switch {
+	case err == nil:
+		return nil
+	case !mayBlock:
+		return ErrWouldBlock
+	}
+	return fmt.Errorf("read the state of key=%q: %w", strings.Clone(key.Name), s.handleStateError(err))
 }
 
 // handleStateError reports a corrupt or undecodable state record, and returns the error for the caller.

@@ -56,9 +56,10 @@ func (e *spanExchange) readSpans(ctx context.Context, spans []wire.Span) [][]byt
 	var fragments []protocol.Fragment
 	for i := 0; i < len(spans) && ctx.Err() == nil; i++ {
 		span := &spans[i]
-		err := store.View(span.Key, &view, func(state *protocol.KeyState) {
-			fragments = store.AppendFragments(fragments[:0], span.Key, state, span.Version)
-		})
+		err := store.ViewState(new(store.ResolveKey(span.Key)), &view, engine.ViewMayBlock)
+		if err == nil {
+			fragments = store.AppendFragments(fragments[:0], span.Key, &view.State, span.Version)
+		}
 		if index := slices.IndexFunc(fragments, func(f protocol.Fragment) bool { return f.Index == span.Index || f.HasCopy }); err == nil && index >= 0 {
 			data[i], err = e.readSpan(span, &fragments[index])
 		}

@@ -98,9 +98,7 @@ func (r *Record) Encode(destination []byte) []byte {
 // AppendTo appends the encoding of r, whose checksum is not yet bound to a location.
 func (r *Record) AppendTo(destination []byte) []byte {
 	start := len(destination)
-	destination = append(destination, make([]byte, HeaderBytes)...)
-	destination = codec.AppendString(append(destination, byte(r.Kind)), r.Key)
-	destination = codec.AppendUvarint(destination, uint64(r.Partition))
+	destination = beginRecord(destination, r.Kind, r.Key, r.Partition)
 	switch r.Kind {
 	case KindMutation:
 		destination = appendMutation(destination, &r.Mutation)
@@ -109,7 +107,21 @@ func (r *Record) AppendTo(destination []byte) []byte {
 	case KindReference:
 		destination = AppendLocation(destination, r.Target)
 	}
-	destination = append(destination, r.Data...)
+	return finishRecord(append(destination, r.Data...), start)
+}
+
+// AppendMutation is Record.AppendTo for KindMutation, without a copy of mutation.
+func AppendMutation(destination []byte, key string, partition protocol.PartitionID, mutation *protocol.Mutation) []byte {
+	return finishRecord(appendMutation(beginRecord(destination, KindMutation, key, partition), mutation), len(destination))
+}
+
+func beginRecord(destination []byte, kind Kind, key string, partition protocol.PartitionID) []byte {
+	destination = codec.AppendString(append(codec.AppendUint64(destination, 0), byte(kind)), key)
+	return codec.AppendUvarint(destination, uint64(partition))
+}
+
+// finishRecord fills in the header of the last record of destination, which begins at start.
+func finishRecord(destination []byte, start int) []byte {
 	encoded := destination[start:]
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], diskio.Castagnoli))

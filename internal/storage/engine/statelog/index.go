@@ -7,17 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
-	"github.com/dchest/siphash"
-
-	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
 )
 
-// Index holds the state of every key at the last checkpoint: the state log, and the tables that
-// locate the latest record of each key in it.
+// Index holds the stored state of every key: the state log, and the tables that locate the latest record of each key in it.
+// The newest records are only in memory until a checkpoint commits them.
 type Index struct {
 	Log Log
 	// seed is secret, because clients choose the keys. It and DigestKey are immutable after Open.
@@ -27,39 +23,50 @@ type Index struct {
 	tables   []atomic.Pointer[KeyTable]
 	IsClosed atomic.Bool
 
-	// PublishMutex is held while the tables advance from one checkpoint to the next. It guards the next
-	// two fields, which the checkpointer may read without it.
-	PublishMutex sync.RWMutex
-	Committed    Range
-	// PartitionTables has one table per partition, unless callers assign keys to partitions otherwise.
-	PartitionTables map[protocol.PartitionID][]*KeyTable
+	// mutex belongs to the owner of the index, so that one lock covers a key wherever its state is. It guards the fields of this block.
+	mutex *sync.Mutex
+	// Committed is changed only by the checkpointer, which may therefore read it without mutex.
+	Committed Range
+	tail      tail
+	// liveBytes is Range.LiveBytes at the end of tail.
+	liveBytes int64
+	// partitionTables has one table per partition, unless callers assign keys to partitions otherwise.
+	partitionTables           map[protocol.PartitionID][]*KeyTable
+	recordBuffer, valueBuffer []byte
 
 	// snapshotPosition is where a replay would start after the snapshot. Only the snapshot writer uses it.
 	snapshotPosition int64
 	SnapshotBytes    atomic.Int64
 }
 
-// NewIndex returns an empty index whose log is in d. segmentBytes scales the files of the log on a small disk.
-func NewIndex(d diskio.Directory, partitionCount int, segmentBytes int64) *Index {
+// IndexOptions configures an Index.
+type IndexOptions struct {
+	// Directory is that of the state log.
+	Directory      diskio.Directory
+	PartitionCount int
+	// SegmentBytes scales the files of the log on a small disk.
+	SegmentBytes int64
+	// TailBytes is the memory for the newest records. Only uncommitted ones exceed it.
+	TailBytes int64
+	// Mutex is the lock that methods refer to as Index.mutex.
+	Mutex *sync.Mutex
+}
+
+// NewIndex returns an empty index.
+func NewIndex(options IndexOptions) *Index {
 	x := &Index{
 		seed:            [2]uint64{rand.Uint64(), rand.Uint64()},
 		DigestKey:       protocol.DigestKey{rand.Uint64(), rand.Uint64()},
-		tables:          make([]atomic.Pointer[KeyTable], partitionCount),
-		PartitionTables: make(map[protocol.PartitionID][]*KeyTable),
+		tables:          make([]atomic.Pointer[KeyTable], options.PartitionCount),
+		mutex:           options.Mutex,
+		tail:            newTail(options.TailBytes),
+		partitionTables: make(map[protocol.PartitionID][]*KeyTable),
 	}
-	x.Log.Initialize(d, min(segmentBytes/4, minStateFileBytes))
+	x.Log.Initialize(options.Directory, min(options.SegmentBytes/4, minStateFileBytes))
 	return x
 }
 
-func (x *Index) HashKey(key string) uint64 {
-	return siphash.Hash(x.seed[0], x.seed[1], unsafe.Slice(unsafe.StringData(key), len(key)))
-}
-
-func (x *Index) FindTable(key string) *KeyTable {
-	return x.GetTable(object.GetPartitionIndex(key, len(x.tables)))
-}
-
-func (x *Index) GetTable(index int) *KeyTable {
+func (x *Index) getTable(index int) *KeyTable {
 	if x.tables[index].Load() == nil {
 		x.tables[index].CompareAndSwap(nil, new(KeyTable))
 	}
@@ -76,23 +83,34 @@ func (x *Index) listTables() iter.Seq2[int, *KeyTable] {
 	}
 }
 
-// AppendCandidates appends the entries that may belong to key.
-func (x *Index) AppendCandidates(candidates []TableEntry, hash uint64, key string) []TableEntry {
-	return x.FindTable(key).appendCandidates(candidates, GetFingerprint(hash))
-}
-
+// GetCommitted takes Index.mutex.
 func (x *Index) GetCommitted() Range {
-	x.PublishMutex.RLock()
-	defer x.PublishMutex.RUnlock()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	return x.Committed
 }
 
-// addPartition requires x.PublishMutex.
+// addPartition requires x.mutex and t.mutex.
 func (x *Index) addPartition(t *KeyTable, partition protocol.PartitionID) {
 	if !slices.Contains(t.partitions, partition) {
 		t.partitions = append(t.partitions, partition)
-		x.PartitionTables[partition] = append(x.PartitionTables[partition], t)
+		x.partitionTables[partition] = append(x.partitionTables[partition], t)
 	}
+}
+
+// FindOldestAndUnlock returns, for each table of partition, the result of KeyTable.findOldest. It requires Index.mutex, and releases that before
+// it reads the tables, which it still sees as they were at the call.
+func (x *Index) FindOldestAndUnlock(partition protocol.PartitionID, filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (oldest []TableEntry) {
+	tables := x.partitionTables[partition]
+	for _, t := range tables {
+		t.mutex.RLock()
+	}
+	x.mutex.Unlock()
+	for _, t := range tables {
+		oldest = append(oldest, t.findOldest(filter, omitted, start, limit)...)
+		t.mutex.RUnlock()
+	}
+	return oldest
 }
 
 func (x *Index) MeasureTables() (keyCount, byteCount int64) {
@@ -112,9 +130,11 @@ func (x *Index) GetDiskBytes() int64 {
 	return 0
 }
 
-// Load fills the tables from the snapshot, if it is usable, and from the state log. It changes no file.
+// Load fills the tables from the snapshot, if it is usable, and from the state log. It changes no file,
+// and no other goroutine may use the index yet.
 func (x *Index) Load(committed Range, expectedKeyCount int64) error {
-	x.Committed = committed
+	x.Committed, x.liveBytes = committed, committed.LiveBytes
+	x.tail.start, x.tail.end = committed.End, committed.End
 	if err := x.Log.Open(committed.End); err != nil {
 		return err
 	}
@@ -144,19 +164,20 @@ func (x *Index) Load(committed Range, expectedKeyCount int64) error {
 
 // replayRecord may find no entry to replace, remove or move: compaction drops the oldest records first.
 func (x *Index) replayRecord(r *Record, position int64, length int, view *ViewBuffer) error {
-	t, hash := x.FindTable(r.Key), x.HashKey(r.Key)
+	key := x.ResolveKey(r.Key)
+	t := key.Table
 	switch {
 	case position < t.replayStart:
 	case r.Kind == KindRemoval:
-		t.removeEntry(GetFingerprint(hash), r.Replaced)
+		t.removeEntry(key.GetFingerprint(), r.Replaced)
 	case r.Kind == KindMove:
-		t.MoveFragment(GetFingerprint(hash), r.Source, r.Fragment)
+		t.moveFragment(key.GetFingerprint(), r.Source, r.Fragment)
 	default:
 		summary, err := view.Decode(r.Value, x.Log.Boots)
 		if err != nil {
 			return err
 		}
-		e := x.newTableEntry(hash, r.Key, &view.State, &summary)
+		e := newTableEntry(key.GetFingerprint(), &view.State, &summary, x.ComputeDigest(r.Key, &view.State))
 		e.Fragment = r.Fragment
 		e.setRecord(position, length)
 		t.putEntry(&e, r.Replaced)
@@ -166,9 +187,9 @@ func (x *Index) replayRecord(r *Record, position int64, length int, view *ViewBu
 }
 
 func (x *Index) clearTables() {
-	x.PublishMutex.Lock()
-	defer x.PublishMutex.Unlock()
-	clear(x.PartitionTables)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	clear(x.partitionTables)
 	for index, t := range x.listTables() {
 		x.tables[index].Store(nil)
 		t.mutex.Lock()

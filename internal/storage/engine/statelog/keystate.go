@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
@@ -97,16 +96,6 @@ func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) 
 	return buffer
 }
 
-// ViewBuffer is the memory for a key state that is read from the state log. The marker and the
-// strings of such a state are valid until the buffer is used again. The zero value is ready for use.
-type ViewBuffer struct {
-	State  protocol.KeyState
-	Marker *protocol.Marker
-	Text   []byte
-	// Record is scratch space for the read.
-	Record []byte
-}
-
 // DecodeKeyState returns a state that owns its memory.
 func DecodeKeyState(value []byte, boots *BootTable) (protocol.KeyState, Summary, error) {
 	var b ViewBuffer
@@ -114,9 +103,9 @@ func DecodeKeyState(value []byte, boots *BootTable) (protocol.KeyState, Summary,
 	return b.State, summary, err
 }
 
-// Decode overwrites b.State, which shares no memory with value.
-func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
-	reader, boots, state := diskformat.NewReader(value), table.GetBoots(), &b.State
+// Decode overwrites state, which then refers to m and not to value. It reuses the capacity of the fragments.
+func (m *StateMemory) Decode(state *protocol.KeyState, value []byte, table *BootTable) (Summary, error) {
+	reader, boots := diskformat.NewReader(value), table.GetBoots()
 	id := &state.State.ID
 	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
 	flags := reader.ReadUint8()
@@ -127,12 +116,10 @@ func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 		state.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
 	}
 	if flags&stateHasMarker != 0 {
-		if b.Marker == nil {
-			b.Marker = new(protocol.Marker)
-		}
-		*b.Marker, state.State.Marker = protocol.Marker{Deleted: flags&stateIsDeleted != 0}, b.Marker
+		m.marker = protocol.Marker{}
+		m.marker.Deleted, state.State.Marker = flags&stateIsDeleted != 0, &m.marker
 		if flags&stateHasAncestors != 0 {
-			b.Marker.Ancestors = reader.ReadAncestors()
+			m.marker.Ancestors = reader.ReadAncestors()
 		}
 	}
 	state.Consensus = nil
@@ -140,7 +127,7 @@ func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 		state.Consensus = reader.ReadConsensus()
 	}
 	if state.State.IsLive() {
-		readLiveMarker(&reader, boots, b.Marker)
+		readLiveMarker(&reader, boots, &m.marker)
 	}
 	count := reader.ReadCount("fragment_count", math.MaxInt32)
 	state.Fragments = slices.Grow(state.Fragments[:0], count)[:count]
@@ -153,15 +140,11 @@ func (b *ViewBuffer) Decode(value []byte, table *BootTable) (Summary, error) {
 	if state.State.IsLive() {
 		textLength = max(tagsEnd, reader.Len())
 	}
-	b.Text = append(b.Text[:0], reader.ReadRaw(textLength)...)
+	text := reader.ReadRaw(textLength)
 	if err := diskio.FinishDecoding(&reader, "key state"); err != nil {
 		return Summary{}, err
 	}
-	text := buffer.AliasString(b.Text)
-	state.State.Values[protocol.RegisterHeaders], state.State.Values[protocol.RegisterTags] = text[:headersEnd], text[headersEnd:tagsEnd]
-	if state.State.IsLive() {
-		b.Marker.Attributes = text[tagsEnd:]
-	}
+	m.setText(&state.State, text, headersEnd, tagsEnd)
 	return SummarizeState(state, partition, sequence), nil
 }
 

@@ -25,10 +25,11 @@ const (
 	slotsPerSummary = 32
 )
 
-// KeyTable holds an entry for every checkpointed key of one partition. It uses linear probing, with
+// KeyTable holds an entry for every stored key of one partition. It uses linear probing, with
 // the entries in fingerprint order, so that a miss ends as early as a hit and a resize is sequential.
 type KeyTable struct {
-	// mutex guards the next four fields.
+	// A change of the table requires both Index.mutex and mutex, so either permits reading. A lookup uses the former. A scan or
+	// a snapshot uses the latter, because it takes long.
 	mutex sync.RWMutex
 	// slots always ends with a vacant slot. Only the first homeCount can be the home of a fingerprint.
 	slots            []TableEntry
@@ -36,11 +37,11 @@ type KeyTable struct {
 	// summaries bounds the sequences and the flags of each run of slots from above, in the layout of
 	// TableEntry.Packed, so that a scan skips most runs. A scan makes a bound exact, under the read lock.
 	summaries []atomic.Uint64
-	// address and prefetchHomeCount repeat the fields above for PrefetchEntry, which tolerates any mixture.
+	// address and prefetchHomeCount repeat the fields above for prefetchEntry, which tolerates any mixture.
 	address           atomic.Uintptr
 	prefetchHomeCount atomic.Int64
 
-	// partitions lists those that have had a key here. It is guarded by Index.PublishMutex.
+	// partitions lists those that have had a key here.
 	partitions []protocol.PartitionID
 	// replayStart is the position in the state log up to which a snapshot has filled the table.
 	replayStart int64
@@ -50,7 +51,7 @@ func getHome(fingerprint uint32, homeCount int) int {
 	return int(uint64(fingerprint) * uint64(homeCount) >> 32)
 }
 
-// setSlots frees the previous slots. It requires t.mutex, as do the functions below up to putEntry.
+// setSlots frees the previous slots. Like the functions below, it leaves the locking to its caller.
 func (t *KeyTable) setSlots(slots []TableEntry, homeCount int) {
 	freeSlots(t.slots)
 	t.slots, t.homeCount, t.summaries = slots, homeCount, make([]atomic.Uint64, (len(slots)+slotsPerSummary-1)/slotsPerSummary)
@@ -144,8 +145,6 @@ func (t *KeyTable) insert(e *TableEntry) {
 
 // putEntry overwrites the entry with the sequence replaced, or adds e if there is none.
 func (t *KeyTable) putEntry(e *TableEntry, replaced Sequence) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if index := t.findSequence(e.Fingerprint, replaced); index >= 0 {
 		t.setSlot(index, e)
 	} else {
@@ -153,17 +152,7 @@ func (t *KeyTable) putEntry(e *TableEntry, replaced Sequence) {
 	}
 }
 
-// relocateEntry is putEntry for the copy of a state record. The fragment may have moved since the copy.
-func (t *KeyTable) relocateEntry(e *TableEntry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	slot := &t.slots[t.findSequence(e.Fingerprint, e.GetSequence())]
-	slot.positionLow, slot.Packed = e.positionLow, e.Packed
-}
-
 func (t *KeyTable) removeEntry(fingerprint uint32, sequence Sequence) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	index := t.findSequence(fingerprint, sequence)
 	if index < 0 {
 		return
@@ -178,10 +167,8 @@ func (t *KeyTable) removeEntry(fingerprint uint32, sequence Sequence) {
 	}
 }
 
-// MoveFragment reports whether an entry had its fragment at source.
-func (t *KeyTable) MoveFragment(fingerprint uint32, source, destination FragmentAddress) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// moveFragment reports whether an entry had its fragment at source.
+func (t *KeyTable) moveFragment(fingerprint uint32, source, destination FragmentAddress) bool {
 	for index, end := t.findRange(fingerprint); index < end; index++ {
 		if t.slots[index].Fragment == source {
 			t.slots[index].Fragment = destination
@@ -191,24 +178,21 @@ func (t *KeyTable) MoveFragment(fingerprint uint32, source, destination Fragment
 	return false
 }
 
-// appendCandidates appends the entries that have fingerprint.
-func (t *KeyTable) appendCandidates(candidates []TableEntry, fingerprint uint32) []TableEntry {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	start, end := t.findRange(fingerprint)
-	return append(candidates, t.slots[start:end]...)
+// waitForReaders returns once the scans and snapshots that are reading t have ended. It requires neither mutex.
+func (t *KeyTable) waitForReaders() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 }
 
-// FindOldest returns the limit entries with the lowest sequences above start that match filter, and
+// findOldest returns the limit entries with the lowest sequences above start that match filter, and
 // are not isSettledWith(omitted).
-func (t *KeyTable) FindOldest(filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (oldest []TableEntry) {
+func (t *KeyTable) findOldest(filter Filter, omitted protocol.SlotSet, start Sequence, limit int) (oldest []TableEntry) {
 	truncate := func() {
 		slices.SortFunc(oldest, func(a, b TableEntry) int { return cmp.Compare(a.GetSequence(), b.GetSequence()) })
 		oldest = oldest[:min(limit, len(oldest))]
 	}
 	// One unsigned comparison tests both bounds, so the branch is nearly always predicted.
 	flags, width := filterFlags[filter], Sequence(1<<SequenceBits)
-	t.mutex.RLock()
 	for run := range t.summaries {
 		if bound := (TableEntry{Packed: t.summaries[run].Load()}); bound.Packed&flags != flags || bound.GetSequence() <= start {
 			continue
@@ -230,17 +214,16 @@ func (t *KeyTable) FindOldest(filter Filter, omitted protocol.SlotSet, start Seq
 			t.summaries[run].Store(exact)
 		}
 	}
-	t.mutex.RUnlock()
 	truncate()
 	return oldest
 }
 
-// PrefetchHeader loads what PrefetchEntry and a lookup read first.
+// PrefetchHeader loads what prefetchEntry and a lookup read first.
 func (t *KeyTable) PrefetchHeader() {
-	prefetch.OwnRange(uintptr(unsafe.Pointer(t)), unsafe.Offsetof(t.partitions))
+	prefetch.LoadRange(uintptr(unsafe.Pointer(t)), unsafe.Offsetof(t.partitions))
 }
 
-func (t *KeyTable) PrefetchEntry(fingerprint uint32) {
+func (t *KeyTable) prefetchEntry(fingerprint uint32) {
 	const typicalProbeCount = 10
 	home := getHome(fingerprint, int(t.prefetchHomeCount.Load()))
 	prefetch.LoadRange(t.address.Load()+uintptr(home*tableEntryBytes), uintptr(typicalProbeCount*tableEntryBytes))

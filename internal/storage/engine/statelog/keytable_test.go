@@ -38,7 +38,7 @@ func TestKeyTableMatchesMap(t *testing.T) {
 func requireOldestEntries(t *testing.T, table *KeyTable, entries map[Sequence]uint32, filter Filter, start Sequence) {
 	const limit = 50
 	var actual []Sequence
-	for _, e := range table.FindOldest(filter, 0, start, limit) {
+	for _, e := range table.findOldest(filter, 0, start, limit) {
 		actual = append(actual, e.GetSequence())
 	}
 	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(entries)), func(sequence Sequence) bool {

@@ -170,8 +170,8 @@ func (l *Log) RemoveCompactedFiles(start int64) (err error) {
 	return err
 }
 
-// appendRecords durably writes data at committed.end. After an error the caller repeats the call.
-func (l *Log) appendRecords(data []byte, committed Range) (err error) {
+// appendRecords durably writes the bytes of source from committed.End on. After an error the caller repeats the call.
+func (l *Log) appendRecords(source *tail, committed Range) (err error) {
 	if committed.End-committed.Start > maxStateLogBytes*7/8 {
 		return fmt.Errorf("%w: the state log is near its limit of %d bytes", diskio.ErrNoSpace, int64(maxStateLogBytes))
 	}
@@ -193,7 +193,9 @@ func (l *Log) appendRecords(data []byte, committed Range) (err error) {
 	}
 	last := files[len(files)-1]
 	defer l.Monitor.EndCall(l.Monitor.BeginCall())
-	return diskio.WriteAndSync(last.File, data, committed.End-last.Start, StateChunkBytes)
+	return diskio.CopyAndSync(last.File, committed.End-last.Start, source.end-committed.End, StateChunkBytes, func(chunk []byte, index int64) {
+		source.copyBytes(chunk, committed.End+index)
+	})
 }
 
 // FindFile returns the index of the file that contains position, or -1.
@@ -201,8 +203,8 @@ func FindFile(files []*stateFile, position int64) int {
 	return sort.Search(len(files), func(index int) bool { return files[index].Start > position }) - 1
 }
 
-// ReadRecord decodes the record of e into r, which aliases *memory. Without mayBlock it may return ErrWouldBlock.
-func (l *Log) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool) (err error) {
+// readRecord is Index.ReadRecord for a committed record.
+func (l *Log) readRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool) (err error) {
 	files := l.GetFiles()
 	position := e.getPosition(files[0].Start)
 	f := files[FindFile(files, position)]
@@ -224,8 +226,8 @@ func (l *Log) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read the state log at position=%d: %w", position, err)
 	}
-	switch length, err := r.Decode(data[:count], l.Salt); {
-	case err != nil, length != 0 && r.Kind == KindPut && r.getSequence() == e.GetSequence():
+	switch isValid, err := r.decodePut(data[:count], l.Salt, e); {
+	case err != nil, isValid:
 		return err
 	case !mayBlock:
 		return diskio.ErrWouldBlock

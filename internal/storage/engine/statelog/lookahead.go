@@ -9,11 +9,9 @@ import (
 // Lookahead prefetches for a compaction, which looks up the key of each record of one kind. Records of the log
 // and of the state log begin alike.
 type Lookahead struct {
-	Index *Index
-	// PrefetchCache receives the hash of each key. It is nil if the compaction uses only the tables.
-	PrefetchCache func(hash uint64)
-	Kind          byte
-	Alignment     int
+	Index     *Index
+	Kind      byte
+	Alignment int
 	// remainingCount records have been prefetched and not yet reached.
 	remainingCount int
 }
@@ -32,12 +30,8 @@ func (l *Lookahead) Advance(data []byte) {
 		}
 		if data[logrecord.HeaderBytes] == l.Kind {
 			reader := diskformat.NewReader(data[logrecord.HeaderBytes+1 : length])
-			key := buffer.AliasString(reader.ReadBytes(diskformat.MaxKeyLength))
-			hash := l.Index.HashKey(key)
-			l.Index.FindTable(key).PrefetchEntry(GetFingerprint(hash))
-			if l.PrefetchCache != nil {
-				l.PrefetchCache(hash)
-			}
+			key := l.Index.ResolveKey(buffer.AliasString(reader.ReadBytes(diskformat.MaxKeyLength)))
+			key.PrefetchCandidates()
 			keyCount++
 		}
 		data = data[min(len(data), (length+l.Alignment-1)&^(l.Alignment-1)):]

@@ -103,6 +103,12 @@ func (r *Record) Decode(data []byte, salt uint32) (length int, err error) {
 	return alignStateRecord(length), diskio.FinishDecoding(&reader, "state record")
 }
 
+// decodePut is Decode that reports whether data begins with the record of e.
+func (r *Record) decodePut(data []byte, salt uint32, e *TableEntry) (isValid bool, _ error) {
+	length, err := r.Decode(data, salt)
+	return length != 0 && r.Kind == KindPut && r.getSequence() == e.GetSequence(), err
+}
+
 func appendAddress(data []byte, address FragmentAddress) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(data, uint64(address.Counter)), uint64(address.Offset))
 }

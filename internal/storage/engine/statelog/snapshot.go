@@ -50,7 +50,7 @@ func (x *Index) GetTailBytes() int64 {
 type chunkWriter func(file vfs.File, data []byte, offset int64) error
 
 // WriteTemporarySnapshot copies the tables to a file that CommitSnapshot or DiscardSnapshot must then take.
-// position is the end of the state log before the copy.
+// position is the committed end of the state log before the copy. The copy also reflects records that are not yet committed.
 func (x *Index) WriteTemporarySnapshot(position int64, writeChunk chunkWriter) (byteCount int64, _ error) {
 	file, err := x.Log.FS.Create(x.Log.GetPath(TemporarySnapshotFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -78,12 +78,12 @@ func (x *Index) writeTables(file vfs.File, position int64, writeChunk chunkWrite
 	checksum := uint32(0)
 	data := appendNative(nil, snapshotHeader{snapshotMagic, int64(len(x.tables)), x.seed, x.DigestKey, position})
 	for index, t := range x.listTables() {
-		x.PublishMutex.RLock()
+		x.mutex.Lock()
 		t.mutex.RLock()
-		header := tableHeader{int64(index), x.Committed.End, uint32(len(t.partitions)), uint32(t.homeCount), uint32(len(t.slots)), uint32(t.count)}
+		header := tableHeader{int64(index), x.tail.end, uint32(len(t.partitions)), uint32(t.homeCount), uint32(len(t.slots)), uint32(t.count)}
+		x.mutex.Unlock()
 		data = append(appendNative(appendNative(data, header), t.partitions), getSlotBytes(t.slots)...)
 		t.mutex.RUnlock()
-		x.PublishMutex.RUnlock()
 		if len(data) >= logrecord.TargetGroupBytes {
 			if err := writeChunk(file, data, byteCount); err != nil {
 				return 0, err
@@ -143,7 +143,7 @@ func (x *Index) readTable(reader io.Reader, fileBytes int64) (hasMore bool, _ er
 	if header.Index >= int64(len(x.tables)) || header.Position > x.Committed.End || int64(header.PartitionCount)+int64(header.SlotCount)*int64(tableEntryBytes) > fileBytes {
 		return false, fmt.Errorf("%w: the snapshot has table=%+v", diskio.ErrCorrupt, header)
 	}
-	t, partitions := x.GetTable(int(header.Index)), make([]protocol.PartitionID, header.PartitionCount)
+	t, partitions := x.getTable(int(header.Index)), make([]protocol.PartitionID, header.PartitionCount)
 	if err := binary.Read(reader, binary.NativeEndian, partitions); err != nil {
 		return false, err
 	}

@@ -61,13 +61,11 @@ type TableEntry struct {
 	Packed   uint64
 }
 
-func GetFingerprint(hash uint64) uint32 { return max(uint32(hash>>32), 1) }
-
-// newTableEntry returns an entry that still needs setRecord.
-func (x *Index) newTableEntry(hash uint64, key string, state *protocol.KeyState, summary *Summary) TableEntry {
-	e := TableEntry{Fingerprint: GetFingerprint(hash), Fragment: GetFragmentAddress(state), Packed: uint64(summary.Sequence)}
-	if state.IsSettled() {
-		e.Digest, e.Packed = x.DigestKey.ComputeDigest(key, &state.State.ID), e.Packed|uint64(state.Fragments[0].Index+1)<<heldShift
+// newTableEntry returns an entry that still needs setRecord. digest is the result of Index.ComputeDigest.
+func newTableEntry(fingerprint uint32, state *protocol.KeyState, summary *Summary, digest uint64) TableEntry {
+	e := TableEntry{Fingerprint: fingerprint, Fragment: GetFragmentAddress(state), Packed: uint64(summary.Sequence)}
+	if digest != 0 {
+		e.Digest, e.Packed = digest, e.Packed|uint64(state.Fragments[0].Index+1)<<heldShift
 	}
 	e.Packed |= summary.GetFilterFlags()
 	return e
