@@ -31,12 +31,14 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 		return r.sendPing(slot, tag)
 	}
 	if request.NeedsDeadline() {
-		r.schedule.hasSentDeadline = true
-		// The prepare of a conditional change accompanies its lands, and cannot make it take effect.
-		if request.Kind == protocol.RequestBallot && request.Consensus.Accepted == (protocol.Ballot{}) {
-			r.schedule.limitsOnlyQueuedLands = true
-		} else {
-			r.schedule.landingEnd = 0
+		switch {
+		case request.Kind == protocol.RequestLand:
+			// Its deadline limits only its reservation, which a discard withdraws.
+		case request.Kind == protocol.RequestBallot && request.Consensus.Accepted == (protocol.Ballot{}):
+			// The prepare of a conditional change accompanies its lands, and cannot make it take effect.
+			r.schedule.hasSentDeadline, r.schedule.limitsOnlyQueuedLands = true, true
+		default:
+			r.schedule.hasSentDeadline, r.schedule.landingEnd = true, 0
 		}
 		var isValid bool
 		request.Deadline, isValid = node.translateDeadline(r.schedule.deadline)

@@ -49,6 +49,8 @@ type heldReply struct {
 // setReplyQuota ends the event e.
 func (r *Run) setReplyQuota(e *event) {
 	switch {
+	case e.lastKind == protocol.RequestRead && e.callCount >= protocol.CommitQuorum && e.request.ProposedNanos != 0:
+		r.hold.quota = protocol.CommitQuorum - 1
 	case e.lastKind == protocol.RequestRead && e.callCount >= protocol.VoteQuorum && r.contacted.Count() == e.callCount:
 		r.hold.quota = protocol.VoteQuorum - 1
 	case e.lastKind != protocol.RequestRead && e.callCount >= protocol.SlotCount:

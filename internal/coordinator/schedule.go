@@ -21,7 +21,7 @@ type schedule struct {
 	isLandingLate bool
 	// limitsOnlyQueuedLands postpones landingEnd to the deadline if a commit quorum has acknowledged the piece.
 	limitsOnlyQueuedLands bool
-	// hasSentDeadline says that a request with NeedsDeadline was sent.
+	// hasSentDeadline says that a request with NeedsDeadline, other than a land, was sent.
 	hasSentDeadline bool
 	// armed is when the timer fires, or 0.
 	armed time.Duration

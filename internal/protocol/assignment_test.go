@@ -65,7 +65,7 @@ func TestOnlyAFirstPredecessorThatHadCaughtUpWasANonEmptyReplica(t *testing.T) {
 	a.ChangeHolder(0, 20)
 	require.False(t, wiped.Adopt(1, &a).WasNonEmpty)
 	former := voter.Adopt(1, &a)
-	require.True(t, former.Restart().WasNonEmpty)
+	require.True(t, former.Restart(0).WasNonEmpty)
 
 	returned, joined := a, a
 	returned.ChangeHolder(0, 1)

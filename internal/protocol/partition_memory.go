@@ -85,9 +85,10 @@ func (m *PartitionMemory) GetRegistrations(uptime time.Duration) []Registration 
 }
 
 // ReportRegistrations completes a reply with StatusOK, after the state of the key was read. It adds nothing if the reply cannot
-// count towards a CommitQuorum: a land is no marker, and a read needs no quorum for a confirmed state.
+// count towards a CommitQuorum: a land is no marker, and a read needs no quorum for a confirmed state. Both count with a reservation.
 func (m *PartitionMemory) ReportRegistrations(request *Request, reply *Reply) {
-	if request.Kind == RequestLand || request.Kind == RequestRead && reply.Confirmed == reply.State.ID {
+	isReserved := reply.IsReserved && !mutation.IsDisabled("the reply to a proposal has the registrations")
+	if !isReserved && (request.Kind == RequestLand || request.Kind == RequestRead && reply.Confirmed == reply.State.ID) {
 		return
 	}
 	reply.Registrations = m.GetRegistrations(reply.Clock.Uptime)

@@ -31,9 +31,9 @@ func TestAdoptSetsTheReplicaState(t *testing.T) {
 		"gap, joining":                        {voter, assign(7, 2, 1<<2), ReplicaJoining},
 		"gap, not joining":                    {voter, assign(9, 2, 0), ReplicaVoter},
 		"another slot":                        {voter, assign(7, 3, 1<<3), ReplicaJoining},
-		"another slot, from an old disk":      {voter.Restart(), assign(7, 3, 0), ReplicaEmpty},
-		"restart":                             {voter.Restart(), assign(5, 2, 1<<2), ReplicaStale},
-		"restart keeps a lower replica state": {(&Partition{ReplicaState: ReplicaEmpty, IsHolder: true, Slot: 2}).Restart(), assign(1, 2, 0), ReplicaEmpty},
+		"another slot, from an old disk":      {voter.Restart(0), assign(7, 3, 0), ReplicaEmpty},
+		"restart":                             {voter.Restart(0), assign(5, 2, 1<<2), ReplicaStale},
+		"restart keeps a lower replica state": {(&Partition{ReplicaState: ReplicaEmpty, IsHolder: true, Slot: 2}).Restart(0), assign(1, 2, 0), ReplicaEmpty},
 		"slot lost":                           {voter, assign(6, SlotCount, 1<<2), ReplicaJoining},
 		"slot lost, then given back soon":     {voter.Adopt(self, assign(6, SlotCount, 1<<2)), assign(7, 2, 1<<2), ReplicaJoining},
 	} {

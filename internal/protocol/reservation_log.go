@@ -4,9 +4,11 @@ import (
 	"hash/maphash"
 	"sync"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
-// ReservationLog remembers when a server has last received the reservation of a PUT or DELETE of each key, for at least
+// ReservationLog remembers when a server has last received a RequestReserve of a PUT or DELETE of each key, for at least
 // one deadline. It is kept in memory, so the start of the server counts as a reservation of every key. The zero value is ready
 // for use, and the methods may be called concurrently.
 type ReservationLog struct {
@@ -37,6 +39,9 @@ func (l *ReservationLog) RecordRequest(request *Request, now Instant, timing Tim
 // ReportExpiry follows KeyState.Report, and sets Reply.IsReservationExpired. It needs format 4.
 func (l *ReservationLog) ReportExpiry(key string, reply *Reply, timing Timing) {
 	if reply.Consensus == nil || reply.Consensus.Reserved.Write.Version.IsZero() {
+		return
+	}
+	if reply.hasRunningWriter && !mutation.IsDisabled("the reservation of a fragment expires with that fragment") {
 		return
 	}
 	hash := maphash.String(reservationHashSeed, key)

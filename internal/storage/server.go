@@ -52,6 +52,7 @@ type Server struct {
 	admission        sync.RWMutex
 	committedReplies replyBatch
 	reservations     protocol.ReservationLog
+	tags             tagKeeper
 
 	workers       *workerPool
 	streams       *streamTable
@@ -81,7 +82,7 @@ func Open(config Config) (*Server, error) {
 	if s.store, err = engine.Open(config.Store); err != nil {
 		return nil, err
 	}
-	if err := claimStore(s.store, config.Identity); err != nil {
+	if err := cmp.Or(claimStore(s.store, config.Identity), s.tags.loadCeiling(s.store)); err != nil {
 		return nil, errors.Join(fmt.Errorf("directory %s: %w", config.Store.Directory, err), s.store.Close())
 	}
 	s.partitions.initialize(config.PartitionCount)
@@ -106,6 +107,7 @@ func getInjectedError(faults *fault.Injector, operation engine.FileOperation) er
 // Close waits for running work and closes the store. The rpc.Server must have been closed.
 func (s *Server) Close() error {
 	s.copies.stop()
+	s.tags.stopSweeps()
 	s.joins.releases.Wait()
 	s.workers.close()
 	s.streams.closeAll()

@@ -13,9 +13,13 @@ type committer struct {
 	changeClock
 	state      protocol.State
 	committing bool
-	// reservation is not nil while the round before the commit stores it.
-	reservation *protocol.Consensus
-	renewal     renewal
+	proposal   proposal
+	// reservation is not nil while the round before the commit stores it. It points to reservationBuffer, except in a renewal.
+	reservation       *protocol.Consensus
+	reservationBuffer protocol.Consensus
+	// unasked holds the slots that get a request of that round only if the holders of the proposal do not suffice.
+	unasked protocol.SlotSet
+	renewal renewal
 	// hasMetWriteWatermark says that a reply to that round has not counted because of meetsWriteWatermark.
 	hasMetWriteWatermark bool
 	// omitsCommit makes the operation succeed after that round.
@@ -78,7 +82,7 @@ func (c *committer) getRoundTag() quorum.Tag {
 
 // startRound sends the reservation, or else the commit, to all slots.
 func (c *committer) startRound() {
-	c.commitPending, c.holders, c.complete, c.Reconnected, c.Expiries = 0, 0, 0, 0, [protocol.SlotCount]uint8{}
+	c.commitPending, c.holders, c.complete, c.unasked, c.Reconnected, c.Expiries = 0, 0, 0, 0, 0, [protocol.SlotCount]uint8{}
 	if c.reservation == nil && c.onMarker != nil {
 		c.onMarker()
 	}

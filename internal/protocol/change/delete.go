@@ -29,7 +29,18 @@ func (d *Delete) Init(route quorum.Route, version protocol.VersionID, origin Ori
 
 // Start implements Operation.
 func (d *Delete) Start() {
-	d.sendQueries(protocol.AllSlots)
+	if !d.isQueryOnly && !d.hasOutage {
+		d.proposal.nanos = d.origin.getProposedNanos()
+	}
+	switch {
+	case d.proposal.nanos == 0:
+		d.sendQueries(protocol.AllSlots)
+	case d.origin.isAbandoned():
+		d.end(protocol.ErrAbandoned)
+		return
+	default:
+		d.sendProposals()
+	}
 	d.advanceQuery()
 }
 
@@ -39,11 +50,22 @@ func (d *Delete) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol
 		d.handleCommitReply(slot, tag, reply)
 		return
 	}
-	if replicaState, usable := d.ApplyReplyEpoch(slot, reply); usable {
+	d.proposal.pending.Remove(slot)
+	replicaState, usable := d.ApplyReplyEpoch(slot, reply)
+	if usable {
 		d.RecordVote(slot, replicaState, reply)
 		d.RecordHeaderTime(reply)
 	}
-	d.DiscardVotes(d.finishQuery(slot, reply))
+	if usable && tag == tagProposal {
+		d.recordProposalReply(slot, replicaState, reply, d.proposal.opposesVersion(reply, d.version))
+	}
+	changed := d.finishQuery(slot, reply)
+	d.DiscardVotes(changed)
+	d.proposal.discardSlots(changed)
+	if tag == tagProposal && !usable && !changed.Contains(slot) {
+		// A server that refuses a change still votes.
+		d.sendQueries(1 << slot)
+	}
 	d.advanceQuery()
 }
 
@@ -53,6 +75,7 @@ func (d *Delete) HandleError(slot protocol.Slot, tag quorum.Tag) {
 		d.handleCommitError(slot, tag)
 		return
 	}
+	d.proposal.pending.Remove(slot)
 	d.handleQueryError(slot)
 	d.advanceQuery()
 }
@@ -64,6 +87,7 @@ func (d *Delete) HandleTimer(timer quorum.Timer) {
 		return
 	}
 	d.timedOut = d.timedOut || timer == quorum.TimerReplyTimeout
+	d.Slow |= d.proposal.pending
 	d.advanceQuery()
 }
 
@@ -75,7 +99,10 @@ func (d *Delete) advanceQuery() {
 		}
 		return
 	}
-	d.position = d.choosePosition(d.Highest)
+	if !isWaitOver && d.awaitsProposal() {
+		return
+	}
+	d.position = d.chooseVersionPosition(d.Highest)
 	if d.isQueryOnly {
 		d.end(nil)
 	} else {

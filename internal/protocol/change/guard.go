@@ -62,6 +62,9 @@ func (c *ConditionalChange) checkReservedUpdate() error {
 	if !c.check.DependsOnMetadata || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
 		return nil
 	}
+	if err := c.promises.checkTagFloor(&c.base.ID); err != nil {
+		return err
+	}
 	isUnchecked, isRecent := c.promises.classifyReservedUpdate(&c.base.ID, c.wallNanos)
 	switch ended, observed := c.check.EndedUpdates, c.promises.reservedUpdates; {
 	case !isUnchecked:
@@ -90,13 +93,13 @@ func (r *ballotRound) classifyReservedUpdate(base *protocol.StateID, wallNanos u
 	return isUnchecked, isRecent
 }
 
-// needsAllPromises reports whether r is a guarding prepare that shows a reserved update which only 14 promises can pass.
+// needsAllPromises reports whether r is a guarding prepare that shows a reserved update or a tag floor which only 14 promises can pass.
 func (r *ballotRound) needsAllPromises() bool {
 	if r.required == nil || mutation.IsDisabled("a prepare beside an old reserved update waits for slow slots") {
 		return false
 	}
 	isUnchecked, isRecent := r.classifyReservedUpdate(r.required, r.wallNanos)
-	return isUnchecked && !isRecent
+	return isUnchecked && !isRecent || r.mayHideReservation(r.required)
 }
 
 // guardWait is the state of the resolution in ResolveGuard. version is zero in any other ConditionalChange.

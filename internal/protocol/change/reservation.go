@@ -61,9 +61,16 @@ func (c *committer) publishVersion(state protocol.State) {
 }
 
 // startReservation is startCommit with a preceding round that stores reserved. That round uses commitPending and holders as a commit does.
+// It begins with the holders of the proposal, which must have stored reserved, and so sends nothing if those suffice.
 func (c *committer) startReservation(state protocol.State, reserved protocol.Reservation) {
-	c.reservation = &protocol.Consensus{Reserved: reserved}
-	c.startCommit(state)
+	c.reservationBuffer.Reserved, c.reservation, c.proposal.pending = reserved, &c.reservationBuffer, 0
+	if c.proposal.holders == 0 {
+		c.startCommit(state)
+		return
+	}
+	c.state, c.committing, c.holders, c.unasked = state, true, c.proposal.holders, protocol.AllSlots&^c.proposal.holders
+	c.Reconnected, c.Expiries = 0, [protocol.SlotCount]uint8{}
+	c.advanceCommit()
 }
 
 // hasSentMarker reports whether the change may take effect even if it fails.
@@ -97,6 +104,10 @@ func (c *committer) advanceReservation() {
 	if mutation.IsDisabled("a reservation needs 10 slots") {
 		requiredCount--
 	}
+	if c.unasked != 0 && c.holders.Count() < requiredCount {
+		c.sendReservations(c.unasked &^ c.holders &^ c.commitPending)
+		c.unasked = 0
+	}
 	switch {
 	case (c.holders|c.commitPending).Count() < requiredCount && c.hasMetWriteWatermark:
 		c.end(errSettled)
@@ -106,14 +117,25 @@ func (c *committer) advanceReservation() {
 		c.probe = clientProbe{}
 	case c.omitsCommit:
 		c.end(nil)
-	case c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
-		// A change that has followed the disconnection may have missed the reservation.
+	default:
+		c.checkClient()
+	}
+}
+
+// checkClient follows the reservation, and starts the commit once the client is known to have waited for that. A change that
+// has followed a disconnection may have missed the reservation.
+func (c *committer) checkClient() {
+	isTimerPoll := c.probe.isPending() && !c.isWakeScheduled
+	isAnswered := c.probe.pollClient(c.origin.Client)
+	switch {
+	// IsCanceled costs more than a poll, and late replies cause polls too.
+	case (isAnswered || isTimerPoll) && c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
 		if c.hasSentMarker() {
 			c.end(protocol.ErrUncommitted)
 		} else {
 			c.end(protocol.ErrAbandoned)
 		}
-	case !c.probe.pollClient(c.origin.Client):
+	case !isAnswered:
 		if !c.isWakeScheduled {
 			c.isWakeScheduled = true
 			c.Sender.WakeAfter(c.probe.pollInterval)

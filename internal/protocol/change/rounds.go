@@ -107,6 +107,9 @@ type ballotRound struct {
 	// reservedUpdates is nil unless required is set.
 	reservedUpdates *ReservedUpdates
 	reservations    reservationReport
+	tagFloors       tagFloors
+	// hasRecentBoot says that a server may have started less than a deadline before the round.
+	hasRecentBoot bool
 	// These date the proposal. versions is indexed by slot.
 	latestTime    protocol.DataTimestamp
 	versions      [protocol.SlotCount]protocol.Version
@@ -153,6 +156,8 @@ func (r *ballotRound) recordGrant(slot protocol.Slot, replicaState protocol.Repl
 		r.reservedUpdates[slot] = reply.Consensus.Reserved.Update
 	}
 	r.reservations.recordReply(slot, reply)
+	r.tagFloors.recordReply(reply)
+	r.hasRecentBoot = r.hasRecentBoot || reply.Clock.Uptime < 2*protocol.DefaultTiming.GetDeadlineWait()
 	r.newest.Merge(&reply.State.ID)
 	r.newest.Merge(&reply.Confirmed)
 	if proposal := reply.Consensus.Proposal; proposal != nil {

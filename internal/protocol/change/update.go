@@ -51,6 +51,10 @@ type Update struct {
 	promise protocol.Ballot
 	// isProbe makes the Update only commit state, which is already committed.
 	isProbe bool
+	// proposedVersion is the one for which the holders of the proposal have reserved it.
+	proposedVersion protocol.Version
+	// awaitsProposal says that the Read has ended, and that the Update waits for further holders.
+	awaitsProposal bool
 }
 
 func (u *Update) recordClosedBallot(slot protocol.Slot, reply *protocol.Reply) {
@@ -91,9 +95,17 @@ func (u *Update) Err() error {
 func (u *Update) Init(route quorum.Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.closed, u.closedHolders, u.closedBallot = 0, 0, protocol.Ballot{}
-	u.origin = options.Origin
+	u.Route, u.origin, u.proposedVersion, u.awaitsProposal = route, options.Origin, protocol.Version{}, false
 	u.recordOutage(&route)
-	u.read.Init(route, read.Options{Known: options.Known, VersionOnly: true, PrecedesChange: true, NeedsWallClock: true})
+	readOptions := read.Options{Known: options.Known, VersionOnly: true, PrecedesChange: true, NeedsWallClock: true}
+	if options.mayProposeTags() && !u.hasOutage {
+		u.proposal.nanos = u.origin.getProposedNanos()
+	}
+	if u.proposal.nanos != 0 {
+		readOptions.ProposalObserver = u
+		readOptions.ProposedNanos, readOptions.ProposedWriter = u.getProposedTags().Parts()
+	}
+	u.read.Init(route, readOptions)
 }
 
 // Start implements Operation.
@@ -103,11 +115,17 @@ func (u *Update) Start() {
 		return
 	}
 	u.read.Start()
+	if u.proposal.nanos != 0 && !u.read.Done {
+		u.sendProposals()
+	}
 	u.advanceResolve()
 }
 
 // HandleReply implements Operation.
 func (u *Update) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
+	if u.proposal.nanos != 0 && !u.committing {
+		u.observeProposalReply(slot, tag, reply)
+	}
 	switch {
 	case u.finished:
 	case u.reservation != nil && tag == tagReserve && reply.Status == protocol.StatusOK && u.meetsOpenGuard(reply):
@@ -123,6 +141,11 @@ func (u *Update) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol
 		u.ApplyReplyEpoch(slot, reply)
 		u.finishQuery(slot, reply)
 		u.advanceQuery()
+	case u.awaitsProposal:
+		u.recordClock(slot, reply)
+		u.advanceResolve()
+	case tag == tagProposal:
+		u.recordClock(slot, reply)
 	case !u.read.Done:
 		u.recordClock(slot, reply)
 		u.read.HandleReply(slot, tag, reply)
@@ -132,12 +155,16 @@ func (u *Update) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol
 
 // HandleError implements Operation.
 func (u *Update) HandleError(slot protocol.Slot, tag quorum.Tag) {
+	u.proposal.pending.Remove(slot)
 	switch {
 	case u.committing:
 		u.handleCommitError(slot, tag)
 	case tag == tagQuery:
 		u.handleQueryError(slot)
 		u.advanceQuery()
+	case u.awaitsProposal:
+		u.advanceResolve()
+	case tag == tagProposal:
 	case !u.read.Done:
 		u.read.HandleError(slot, tag)
 		u.advanceResolve()
@@ -149,6 +176,9 @@ func (u *Update) HandleTimer(timer quorum.Timer) {
 	switch {
 	case u.committing || timer == quorum.TimerDeadline:
 		u.handleCommitTimer(timer)
+	case u.awaitsProposal:
+		u.proposal.pending = 0
+		u.advanceResolve()
 	case !u.read.Done:
 		u.read.HandleTimer(timer)
 		u.advanceResolve()
@@ -164,7 +194,10 @@ func (u *Update) advanceResolve() {
 		u.end(u.read.Err())
 	case !u.read.Result().IsLive():
 		u.end(protocol.ErrNotFound)
+	case u.proposal.awaitsReplies(u.read.Slow):
+		u.awaitsProposal = true
 	default:
+		u.awaitsProposal, u.proposal.pending = false, 0
 		u.Route, u.Replaced, u.answered = u.read.Route, u.read.Replaced, u.read.Replied
 		if !u.hasTime() {
 			u.sendQueries(protocol.AllSlots &^ (u.sampled & u.answered))
@@ -182,6 +215,7 @@ func (u *Update) advanceQuery() {
 		}
 		return
 	}
+	u.origin.recordServerTime(u.getTime())
 	state, err := u.buildState()
 	if err != nil {
 		u.end(err)
@@ -194,6 +228,13 @@ func (u *Update) advanceQuery() {
 	u.startReservation(state, protocol.Reservation{Update: state.ID})
 }
 
+func (u *Update) chooseTimestamp(id *protocol.StateID, register protocol.Register) protocol.MetadataTimestamp {
+	if register == protocol.RegisterTags {
+		return u.chooseTagTimestamp(id)
+	}
+	return u.chooseMetadataTimestamp(id, register, u.options.Writer)
+}
+
 func (u *Update) buildState() (state protocol.State, err error) {
 	state = *u.read.Result()
 	// Every acknowledged update of this version is among the votes, so the merge is above them all.
@@ -201,7 +242,7 @@ func (u *Update) buildState() (state protocol.State, err error) {
 		state.Merge(&u.read.First[slot])
 	}
 	options, timestamps := &u.options, &state.ID.Metadata
-	value, timestamp := options.Value, u.chooseMetadataTimestamp(&state.ID, options.Register, options.Writer)
+	value, timestamp := options.Value, u.chooseTimestamp(&state.ID, options.Register)
 	if options.ComputeValue != nil {
 		value, err = options.ComputeValue(new(state))
 	}
@@ -214,7 +255,7 @@ func (u *Update) buildState() (state protocol.State, err error) {
 	values := state.SplitValues()
 	values[options.Register], timestamps[options.Register] = value, timestamp
 	if options.tags != nil {
-		values[protocol.RegisterTags], timestamps[protocol.RegisterTags] = *options.tags, u.chooseMetadataTimestamp(&state.ID, protocol.RegisterTags, options.Writer)
+		values[protocol.RegisterTags], timestamps[protocol.RegisterTags] = *options.tags, u.chooseTagTimestamp(&state.ID)
 	}
 	if options.checksumRegister != "" {
 		values[protocol.RegisterChecksum], timestamps[protocol.RegisterChecksum] = options.checksumRegister, u.chooseMetadataTimestamp(&state.ID, protocol.RegisterChecksum, options.Writer)

@@ -35,6 +35,10 @@ type Origin struct {
 	// MayMeetUnreserved says that a server may still have a change that failed below cluster version 3. That has no reservation and
 	// may have any timestamp, so the change needs a reply from every slot, and counts each reported state as reserved.
 	MayMeetUnreserved bool
+	// ClockAgreement is that of the coordinator, whose monotonic clock has shown Uptime at WallNanos. Without one, the change
+	// proposes no timestamp.
+	ClockAgreement *ClockAgreement
+	Uptime         time.Duration
 	// Client may be nil.
 	Client protocol.Client
 }
@@ -51,7 +55,8 @@ type changeClock struct {
 	// sampled holds the slots that have an entry among the first ones of readings, which are sorted.
 	sampled protocol.SlotSet
 	// reserved merges the reservations in the replies.
-	reserved protocol.Reservation
+	reserved  protocol.Reservation
+	tagFloors tagFloors
 }
 
 func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
@@ -61,6 +66,7 @@ func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 	if c.origin.MayMeetUnreserved && !mutation.IsDisabled("an unreserved state counts as reserved") {
 		c.reserved.Merge(&protocol.Reservation{Write: protocol.StateID{Version: reply.State.ID.Version}, Update: reply.State.ID})
 	}
+	c.tagFloors.recordReply(reply)
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
 		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
 		slices.Sort(readings)

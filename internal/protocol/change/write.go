@@ -113,27 +113,39 @@ func (w *Write) Start() {
 		w.end(errRestart)
 		return
 	}
+	if o := &w.options; o.DiscardsOnFailure && o.Position == nil && !o.LandOnly && !w.defersCommit {
+		w.proposal.nanos = w.origin.getProposedNanos()
+	}
 	for slot := range protocol.AllSlots.All() {
 		indexes := protocol.SlotSet(1) << slot
 		if w.options.Placements != nil {
 			indexes = w.options.Placements[slot]
 		}
 		for index := range indexes.All() {
-			w.sendFragment(slot, index)
+			w.sendLand(slot, index, w.proposal.nanos)
 		}
 	}
 	w.advanceLanding()
 }
 
-func (w *Write) sendFragment(slot, index protocol.Slot) {
+// sendFragment sends a land after the start, which proposes nothing.
+func (w *Write) sendFragment(slot, index protocol.Slot) { w.sendLand(slot, index, 0) }
+
+func (w *Write) sendLand(slot, index protocol.Slot, proposedNanos uint64) {
 	request := w.PrepareRequest(protocol.RequestLand)
 	request.Fragment, request.NeedsWallClock = protocol.Upload{Version: w.options.Version, Index: index}, true
 	request.Fragment.HasCopy = w.options.StoresCopy && slot == index && slot == w.copySlot
+	if slot == index {
+		request.ProposedNanos = proposedNanos
+	}
 	w.sent[slot].Add(index)
-	if w.SendRequest(slot, quorum.TagLand+quorum.Tag(index)) {
-		w.outstanding[slot].Add(index)
-	} else {
+	if !w.SendRequest(slot, quorum.TagLand+quorum.Tag(index)) {
 		w.failed.Add(slot)
+		return
+	}
+	w.outstanding[slot].Add(index)
+	if request.ProposedNanos != 0 {
+		w.RecordProposal(slot, request)
 	}
 }
 
@@ -162,6 +174,7 @@ func (w *Write) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.
 func (w *Write) followReroute() {
 	changed := w.Reroute()
 	w.DiscardVotes(changed)
+	w.proposal.discardSlots(changed)
 	if w.isProposed && w.options.NeedsAllSlots && !mutation.IsDisabled("a proposed completion needs no link on a new holder") {
 		w.changedSinceProposal |= changed
 	}
@@ -185,6 +198,12 @@ func (w *Write) followReroute() {
 
 func (w *Write) recordLandReply(slot, index protocol.Slot, replicaState protocol.ReplicaState, usable bool, reply *protocol.Reply) {
 	w.outstanding[slot].Remove(index)
+	if slot == index && w.proposal.pending.Contains(slot) {
+		w.proposal.pending.Remove(slot)
+		if usable && reply.IsReserved {
+			w.recordProposalReply(slot, replicaState, reply, w.proposal.opposesVersion(reply, w.options.Version))
+		}
+	}
 	switch {
 	case usable && replicaState != protocol.ReplicaJoining:
 		w.unreclaimed.Remove(slot)
@@ -260,6 +279,7 @@ func (w *Write) HandleError(slot protocol.Slot, tag quorum.Tag) {
 // recordLandError gives each fragment one resend, as ClaimReconnect does for a slot, since they fail together.
 func (w *Write) recordLandError(slot, index protocol.Slot) {
 	w.outstanding[slot].Remove(index)
+	w.proposal.pending.Remove(slot)
 	if w.resent[slot].Contains(index) || mutation.IsDisabled("fragment is resent after a lost connection") {
 		w.failed.Add(slot)
 	} else {
@@ -434,7 +454,7 @@ func (w *Write) commitVersion(isExhausted bool) {
 	if w.options.Position != nil {
 		w.commitPosition(isExhausted)
 	} else {
-		w.publishVersion(w.buildState(w.choosePosition(w.Highest)))
+		w.publishVersion(w.buildState(w.chooseVersionPosition(w.Highest)))
 	}
 }
 

@@ -46,6 +46,16 @@ type Options struct {
 	PrecedesChange bool
 	// NeedsWallClock sets Request.NeedsWallClock in first requests.
 	NeedsWallClock bool
+	// ProposedNanos and ProposedWriter are those of the requests that Start sends. They need NeedsWallClock.
+	ProposedNanos, ProposedWriter uint64
+	// ProposalObserver must be set with them.
+	ProposalObserver ProposalObserver
+}
+
+// ProposalObserver learns of the requests with Options.ProposedNanos.
+type ProposalObserver interface {
+	// RecordProposal follows the sending of request to slot.
+	RecordProposal(slot protocol.Slot, request *protocol.Request)
 }
 
 // candidate is a version that some reply has shown.
@@ -139,6 +149,7 @@ func (r *Read) IsFinished() bool { return r.Done }
 func (r *Read) Start() {
 	r.bindFormerHolders()
 	r.advance()
+	r.options.ProposedNanos = 0
 }
 
 // HandleReply implements Operation.
@@ -273,6 +284,7 @@ func (r *Read) sendBatch(batch *requestBatch) {
 			request.Known, request.NeedsWallClock = r.options.Known.ID, r.options.NeedsWallClock && source < protocol.SlotCount
 			if source < protocol.SlotCount {
 				request.Registrant = r.options.Registrant
+				request.ProposedNanos, request.ProposedWriter = r.options.ProposedNanos, r.options.ProposedWriter
 			}
 		}
 		request.Fetch = batch.fetch
@@ -285,6 +297,9 @@ func (r *Read) sendBatch(batch *requestBatch) {
 		if !r.SendRequest(source, s.getNextTag(source)) {
 			r.endRequest(source, sourceFailed)
 			continue
+		}
+		if request.ProposedNanos != 0 {
+			r.options.ProposalObserver.RecordProposal(source, request)
 		}
 		s.recordRequest(source, r.Slow.Contains(source))
 		s.fetching, s.writing = s.fetching&^bit|batch.fetching&bit, s.writing&^bit|batch.writing&bit

@@ -44,11 +44,12 @@ func appendConsensus(changes []Change, entry *protocol.ScanEntry, local *protoco
 	return append(changes, Change{entry.Key, protocol.Mutation{Kind: protocol.MutationMergeConsensus, Consensus: entry.Consensus}})
 }
 
-// appendConsensusRemoval adds the change that removes the Consensus of record, if it has one.
+// appendConsensusRemoval adds the change that removes the Consensus that record has once its fragments are dropped.
 func appendConsensusRemoval(changes []Change, record *protocol.Record) []Change {
-	if record.Consensus == nil {
+	c := record.GetMergedConsensus()
+	if c == nil {
 		return changes
 	}
-	ballots := &protocol.Consensus{Promise: record.Consensus.Promise, Accepted: record.Consensus.Accepted, Reserved: record.Consensus.Reserved}
+	ballots := &protocol.Consensus{Promise: c.Promise, Accepted: c.Accepted, Reserved: c.Reserved}
 	return append(changes, Change{record.Key, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: ballots}})
 }

@@ -156,13 +156,14 @@ func findFragmentAt(state *protocol.KeyState, location protocol.Location) int {
 }
 
 func (s *Store) purgeKey(e *entry, now time.Duration) {
-	mutations := []protocol.Mutation{
-		{Kind: protocol.MutationForget, State: e.state.State},
-		{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaVoter},
-	}
+	// The fragments go first, because MutationForget would keep their reservations.
+	var mutations []protocol.Mutation
 	for _, fragment := range e.state.Fragments {
 		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: fragment})
 	}
+	mutations = append(mutations,
+		protocol.Mutation{Kind: protocol.MutationForget, State: e.state.State},
+		protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaVoter})
 	if consensus := e.state.Consensus; consensus != nil {
 		mutations = append(mutations, protocol.Mutation{Kind: protocol.MutationDropConsensus, Consensus: consensus})
 	}

@@ -81,7 +81,7 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 	case choice < 18:
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationForget, State: protocol.State{ID: state.State.ID}}}
 	case choice < 22:
-		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: newest}}
+		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationDropFragment, Fragment: newest, KeepsLaterLanding: *clock%2 == 0}}
 	case choice < 25:
 		return step{key: key, mutation: &protocol.Mutation{Kind: protocol.MutationAbstain, Abstention: protocol.ReplicaState(random.IntN(3) / 2)}}
 	case choice < 30 && state.State.IsLive():
@@ -114,6 +114,7 @@ func (m *model) generateStep(random *rand.Rand, clock *uint64) step {
 	}
 	land := newLand(*clock, protocol.Slot(random.IntN(8)/7))
 	land.Fragment.Size = random.Int64N(12 << 10)
+	land.Fragment.Reserved = protocol.NewDataTimestamp(*clock % 2 * *clock)
 	return step{key: key, mutation: land, pieceBytes: []int64{3 << 10, MaxPieceBytes}[min(1, random.IntN(4))]}
 }
 

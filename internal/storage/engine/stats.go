@@ -102,3 +102,6 @@ func (s *Store) GetStats() Stats {
 	}
 	return stats
 }
+
+// IsFull returns the IsFull of the statistics, without a lock.
+func (s *Store) IsFull() bool { return s.capacity.disk.Load().isFull }

@@ -76,6 +76,14 @@ func (s *Service) refreshCursors() error {
 	if err := probes.Wait(); err != nil {
 		return err
 	}
+	// Catch-up skips the reservations and promises that a peer has stored before its cursor. This server receives its own copy
+	// of each within a deadline, so that copy is on the disk before the cursor is.
+	if !s.waitFor(nil, s.Timing.GetDeadlineWait()) {
+		return s.ctx.Err()
+	}
+	if err := s.Server.StoreTagReservations(func(*protocol.TagReservation) bool { return true }); err != nil {
+		return err
+	}
 	value := codec.AppendUvarint(nil, uint64(len(cursors)))
 	for peer, position := range cursors {
 		value = wire.AppendPosition(codec.AppendUvarint(value, uint64(peer)), position)

@@ -71,6 +71,11 @@ func (h taskHost) Execute(requests []protocol.Request) error {
 	return group.wait()
 }
 
+func (h taskHost) StoreTagReservations() error {
+	h.processor.Release()
+	return h.worker.StoreTagReservations()
+}
+
 func (h taskHost) Barrier() error {
 	h.processor.Release()
 	return h.worker.Barrier()

@@ -127,5 +127,16 @@ func (s *server) storeCursors() {
 			cursors[peer.node] = peer.getPosition()
 		}
 	}
-	s.appendToLog(logEntry{apply: func() { s.editDisk().cursors = cursors }})
+	if s.cluster.proposalMode == proposeNever {
+		s.appendToLog(logEntry{apply: func() { s.editDisk().cursors = cursors }})
+		return
+	}
+	// A real server always waits. Without that, cursors follow a change so closely that a short run can test them.
+	s.startTimer(timing.GetDeadlineWait(), func() {
+		s.cluster.startTask(func(t *task) {
+			if h := (host{s, t}); h.StoreTagReservations() == nil {
+				_ = h.write(func() { s.editDisk().cursors = cursors }) // A full disk keeps its cursors.
+			}
+		})
+	})
 }

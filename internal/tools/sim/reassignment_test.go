@@ -78,7 +78,7 @@ func TestConfirmOfNewerEpochKeepsHomeFragment(t *testing.T) {
 		s.stop(only(3))
 		holder.replaceDisk(beforeChanges)
 		scans := s.hold(func(m *message) bool { return m.scan != nil })
-		holder.start(holder.disk.partition.Restart())
+		holder.start(holder.disk.partition.Restart(0))
 		confirm := s.hold(confirmsTo(only(3)))
 		v2 := s.put()
 		s.addFragment(3, v2, 1)

@@ -53,6 +53,8 @@ const (
 
 // clientRequest is one request of a client. Its ID is also the data or the value that it writes.
 type clientRequest struct {
+	// isProposalKept says that the change has sent its commit without a round for its reservation.
+	isProposalKept bool
 	decoder
 	id     int
 	kind   requestKind

@@ -33,7 +33,7 @@ func (r *clientRequest) findUnsettledReason() string {
 	var reserved, marked protocol.SlotSet
 	for slot := range protocol.AllSlots.All() {
 		for record := c.getHolder(slot).records[r.key.index]; record != nil; record = record.previous {
-			if record.Consensus != nil && record.Consensus.Reserved.Write.Version.Compare(base) > 0 {
+			if consensus := record.GetMergedConsensus(); consensus != nil && consensus.Reserved.Write.Version.Compare(base) > 0 {
 				reserved.Add(slot)
 			}
 			if record.State.ID.Version.Compare(base) > 0 {

@@ -15,7 +15,8 @@ func hasVersion4Consensus(consensus *protocol.Consensus) bool {
 }
 
 func hasVersion4Request(request *protocol.Request) bool {
-	return request.Registrant.Node != 0 || hasVersion4StateID(&request.State.ID) || hasVersion4Consensus(request.Consensus)
+	isProposal := request.ProposedNanos != 0 || request.Kind == protocol.RequestReserve && request.NeedsWallClock
+	return isProposal || request.Registrant.Node != 0 || hasVersion4StateID(&request.State.ID) || hasVersion4Consensus(request.Consensus)
 }
 
 // checkRequestFormat requires that a request at cluster version 3 has no element of version 4. A server stores and reports

@@ -49,6 +49,8 @@ const (
 const (
 	landIsMove = 1 << iota
 	landHasCopy
+	// landHasReservation needs format 4.
+	landHasReservation
 )
 
 // Record is the decoded form of a log record. key and data alias the encoding.
@@ -144,9 +146,13 @@ func (r *Record) appendLand(buffer []byte) []byte {
 	if r.Kind == KindPiece {
 		buffer = codec.AppendBool(codec.AppendUvarint(buffer, uint64(r.PieceOffset)), r.HasMore)
 	}
-	buffer = append(buffer, diskio.PackFlag(r.IsMove(), landIsMove)|diskio.PackFlag(fragment.HasCopy, landHasCopy))
+	hasReservation := !fragment.Reserved.IsZero()
+	buffer = append(buffer, diskio.PackFlag(r.IsMove(), landIsMove)|diskio.PackFlag(fragment.HasCopy, landHasCopy)|diskio.PackFlag(hasReservation, landHasReservation))
 	if r.IsMove() {
 		buffer = AppendLocation(buffer, r.MovedFrom)
+	}
+	if hasReservation {
+		buffer = diskformat.AppendDataTimestamp(buffer, fragment.Reserved)
 	}
 	return buffer
 }
@@ -192,10 +198,13 @@ func (r *Record) readLand(reader *diskformat.Reader) {
 	if r.Kind == KindPiece {
 		r.PieceOffset, r.HasMore = reader.ReadSize(), reader.ReadBool()
 	}
-	flags := reader.ReadEnum("land_flags", landIsMove|landHasCopy)
+	flags := reader.ReadEnum("land_flags", landIsMove|landHasCopy|landHasReservation)
 	r.Mutation.Fragment.HasCopy = flags&landHasCopy != 0
 	if flags&landIsMove != 0 {
 		r.MovedFrom = ReadLocation(reader)
+	}
+	if flags&landHasReservation != 0 {
+		r.Mutation.Fragment.Reserved = reader.ReadDataTimestamp()
 	}
 }
 

@@ -26,10 +26,12 @@ const (
 // ignores it, because it uses no uptime of an earlier boot.
 const damagedUptimeFlag = 1 << 62
 
-// These flags are set in the index of a fragment with HasCopy, and of one that is followed by its rank.
+// These flags are set in the index of a fragment with HasCopy, of one that is followed by its rank, and of one that is
+// then followed by its reserved timestamp. The last needs format 4.
 const (
-	copyIndexFlag = 1 << 7
-	rankIndexFlag = 1 << 6
+	copyIndexFlag     = 1 << 7
+	rankIndexFlag     = 1 << 6
+	reservedIndexFlag = 1 << 5
 )
 
 // AppendKeyState appends the value of a state record. The strings come
@@ -65,9 +67,13 @@ func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, s
 			uptime |= damagedUptimeFlag
 		}
 		hasRank := isOtherVersion && fragment.Rank != 0
-		buffer = append(buffer, byte(fragment.Index)|diskio.PackFlag(fragment.HasCopy, copyIndexFlag)|diskio.PackFlag(hasRank, rankIndexFlag))
+		buffer = append(buffer, byte(fragment.Index)|diskio.PackFlag(fragment.HasCopy, copyIndexFlag)|diskio.PackFlag(hasRank, rankIndexFlag)|
+			diskio.PackFlag(!fragment.Reserved.IsZero(), reservedIndexFlag))
 		if hasRank {
 			buffer = codec.AppendUint64(buffer, fragment.Rank)
+		}
+		if !fragment.Reserved.IsZero() {
+			buffer = diskformat.AppendDataTimestamp(buffer, fragment.Reserved)
 		}
 		buffer = codec.AppendUvarint(buffer, uptime)
 		buffer = logrecord.AppendLocation(codec.AppendUvarint(buffer, uint64(fragment.Size)), fragment.Location)
@@ -165,12 +171,16 @@ func readFragment(reader *diskformat.Reader, boots []protocol.BootID, version pr
 		version = protocol.Version{ID: reader.ReadVersionID(), Timestamp: reader.ReadDataTimestamp()}
 	}
 	index := reader.ReadUint8()
-	fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag)), index&copyIndexFlag != 0
+	fragment.Index, fragment.HasCopy = protocol.Slot(index&^(copyIndexFlag|rankIndexFlag|reservedIndexFlag)), index&copyIndexFlag != 0
 	if fragment.Index >= protocol.SlotCount {
 		reader.Fail("fragment_index=%d is not a slot", fragment.Index)
 	}
 	if index&rankIndexFlag != 0 {
 		version.Rank = reader.ReadUint64()
+	}
+	fragment.Reserved = protocol.DataTimestamp{}
+	if index&reservedIndexFlag != 0 {
+		fragment.Reserved = reader.ReadDataTimestamp()
 	}
 	fragment.Version, fragment.Timestamp, fragment.Rank = version.ID, version.Timestamp, version.Rank
 	uptime := reader.ReadUvarint()

@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ecstore/internal/base/mutation"
+)
+
+// A tag update reserves its timestamp in its first read, and a server keeps that reservation only in memory. Nearly all are
+// released by their confirm within milliseconds. The others become ordinary reservations: when they are a second old,
+// before a peer scans the partition, and before the server stores its cursors. Catch-up from VoteQuorum voters therefore
+// restores what a crash has lost.
+//
+// Without such voters, the lost reservations are only known to be at most the durable tag ceiling of their server. That
+// bound is Partition.TagFloor, which stands for a reservation of every key. All of this needs format 4.
+
+const (
+	// tagCeilingLead is how far a server raises its tag ceiling above a proposed timestamp. It does so once half of that is left.
+	tagCeilingLead = 10 * time.Second
+	// MaxTagReservationAge is the age from which a reservation in memory is due to be stored.
+	MaxTagReservationAge = time.Second
+	// maxTagReservations bounds the memory of TagReservations. Further updates take a round for their reservation.
+	maxTagReservations = 1 << 16
+)
+
+// TagReservation is the merge of the tag timestamps that are reserved for one key. Its version is committed.
+type TagReservation struct {
+	Partition PartitionID
+	version   Version
+	timestamp MetadataTimestamp
+	// uptime is that of the server at the latest merge.
+	uptime time.Duration
+}
+
+func (r *TagReservation) getStateID() StateID {
+	return StateID{Version: r.version, Metadata: [TimestampCount]MetadataTimestamp{RegisterTags: r.timestamp}}
+}
+
+// GetMutation returns the change that stores r in the record k of its key. There is none if k needs no reservation.
+func (r *TagReservation) GetMutation(k *KeyState) (_ Mutation, exists bool) {
+	id := r.getStateID()
+	if k.State.Marker == nil || k.coversReserved(&id) {
+		return Mutation{}, false
+	}
+	return Mutation{Kind: MutationMergeConsensus, Consensus: &Consensus{Reserved: Reservation{Update: id}}}, true
+}
+
+// TagReservations holds the unstored tag reservations of one boot of a server. The zero value is empty, has the ceiling 0,
+// and may be used concurrently.
+type TagReservations struct {
+	ceilingNanos atomic.Uint64
+	// generation counts the events that outdate a KeyState which was read earlier: removals of entries, and guards.
+	generation atomic.Uint64
+
+	mutex   sync.Mutex
+	entries map[string]TagReservation
+}
+
+// GetCeiling returns the highest timestamp that may be reserved, in nanoseconds.
+func (t *TagReservations) GetCeiling() uint64 { return t.ceilingNanos.Load() }
+
+// SetCeiling requires that nanos is durable, and not below GetCeiling.
+func (t *TagReservations) SetCeiling(nanos uint64) { t.ceilingNanos.Store(nanos) }
+
+// GetNextCeiling returns the ceiling that the server should store after it has received proposedNanos, or 0.
+func (t *TagReservations) GetNextCeiling(proposedNanos uint64) uint64 {
+	if proposedNanos+uint64(tagCeilingLead/2) <= t.GetCeiling() {
+		return 0
+	}
+	return proposedNanos + uint64(tagCeilingLead)
+}
+
+// GetGeneration must be called before the KeyState for Report is read.
+func (t *TagReservations) GetGeneration() uint64 { return t.generation.Load() }
+
+// Report follows k.Report. It adds the reservation of the key to reply, and then makes the one that request proposes. If it
+// returns false, k may be outdated, and the reply to the read has to be built again. p is the view of the reply.
+func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, reply *Reply, generation uint64) (isCurrent bool) {
+	isBallot := request.Kind == RequestBallot && reply.Consensus != nil
+	if !isBallot && (request.Kind != RequestRead || !request.NeedsWallClock) {
+		return true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isBallot && !k.Consensus.Guarded.IsZero() {
+		// A read that has missed the guard must not reserve after this reply.
+		t.generation.Add(1)
+	} else if !isBallot && t.generation.Load() != generation {
+		return false
+	}
+	entry, exists := t.entries[request.Key]
+	reserved := entry.getStateID()
+	if exists && !k.coversReserved(&reserved) && !mutation.IsDisabled("a reply shows the tag reservation in memory") {
+		reply.Consensus = reply.Consensus.addReservation(&Reservation{Update: reserved})
+	}
+	if !t.mayReserve(p, k, request, reply) {
+		return true
+	}
+	proposed := TagReservation{version: k.State.ID.Version, timestamp: MetadataTimestamp{request.ProposedNanos, request.ProposedWriter}}
+	reserved.Merge(new(proposed.getStateID()))
+	if t.entries == nil {
+		t.entries = make(map[string]TagReservation)
+	}
+	t.entries[strings.Clone(request.Key)] = TagReservation{request.Partition, reserved.Version, reserved.Metadata[RegisterTags], reply.Clock.Uptime}
+	reply.IsReserved = true
+	return true
+}
+
+// mayReserve requires the mutex. An update that is refused here stores its reservation with a RequestReserve.
+func (t *TagReservations) mayReserve(p *Partition, k *KeyState, request *Request, reply *Reply) bool {
+	if !p.AdmitsProposal(request, reply.Clock) || !k.State.IsLive() || len(t.entries) >= maxTagReservations {
+		return false
+	}
+	version := k.State.ID.Version
+	// A reservation replaces those of older versions, which an uncommitted version does not supersede.
+	isCommitted := version == k.Confirmed.Version || version == request.Known.Version || mutation.IsDisabled("tags are reserved only for a committed version")
+	// The reply to a RequestReserve tells the update whether it has to resolve the guard.
+	isGuarded := k.Consensus != nil && k.Consensus.Guarded.Compare(version) >= 0 && !mutation.IsDisabled("a guarded version takes no reservation in memory")
+	isBounded := request.ProposedNanos <= t.GetCeiling() || mutation.IsDisabled("a reservation in memory stays below the tag ceiling")
+	// A tag floor then says nothing about the versions that are written later.
+	followsVersion := request.ProposedNanos > version.Timestamp.dataNanos || mutation.IsDisabled("a reservation in memory exceeds the timestamp of its version")
+	return isCommitted && !isGuarded && isBounded && followsVersion
+}
+
+// ReleaseConfirmed takes each admitted mutation of key. A complete state is on all slots, so it needs no reservation. The
+// confirm of any other state does not show that this server has its marker.
+func (t *TagReservations) ReleaseConfirmed(key string, m *Mutation) {
+	isComplete := m.Complete || mutation.IsDisabled("only a complete state releases a reservation in memory")
+	if m.Kind == MutationConfirm && isComplete && m.Confirmed.Metadata[RegisterTags].metadataNanos != 0 {
+		t.removeCovered(key, &m.Confirmed)
+	}
+}
+
+// ReleaseStored removes the reservation of key if it is still stored, whose GetMutation must have become durable or not exist.
+func (t *TagReservations) ReleaseStored(key string, stored *TagReservation) {
+	t.removeCovered(key, new(stored.getStateID()))
+}
+
+func (t *TagReservations) removeCovered(key string, id *StateID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry, exists := t.entries[key]; exists && id.Covers(new(entry.getStateID())) {
+		delete(t.entries, key)
+		t.generation.Add(1)
+	}
+}
+
+// IsOverdue reports whether r is due to be stored at the given uptime.
+func (r *TagReservation) IsOverdue(uptime time.Duration) bool {
+	return uptime-r.uptime >= MaxTagReservationAge
+}
+
+// ListReservations returns, by key, the reservations for which isSelected is true, and whether there are others.
+func (t *TagReservations) ListReservations(isSelected func(*TagReservation) bool) (selected map[string]TagReservation, hasOthers bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var entry TagReservation
+	for key := range t.entries {
+		entry = t.entries[key]
+		if isSelected(&entry) {
+			if selected == nil {
+				selected = make(map[string]TagReservation)
+			}
+			selected[key] = entry
+		}
+	}
+	return selected, len(selected) < len(t.entries)
+}

@@ -1,0 +1,98 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+const pollTimeout, pollInterval = time.Minute, time.Millisecond
+
+var firstRead = protocol.Request{Kind: protocol.RequestRead, NeedsWallClock: true}
+
+func addProposal(request protocol.Request, nanos uint64) protocol.Request {
+	request.NeedsWallClock, request.ProposedNanos = true, nanos
+	return request
+}
+
+func (f *fixture) restart() {
+	f.Stop()
+	f.Start(protocol.ReplicaVoter)
+}
+
+// getReservation returns the reservation that the first read of a change sees.
+func (f *fixture) getReservation() (reserved protocol.Reservation) {
+	if consensus := f.requireOK(firstRead).Consensus; consensus != nil {
+		reserved = consensus.Reserved
+	}
+	return reserved
+}
+
+func (f *fixture) confirmState(id protocol.StateID) {
+	f.requireOK(protocol.Request{Kind: protocol.RequestConfirm, Confirmed: id, Complete: true})
+}
+
+// reserveTags stores version 1, and reserves the tag timestamp nanos for it once the tag ceiling allows that.
+func (f *fixture) reserveTags(nanos uint64) protocol.StateID {
+	f.writeVersion(1, newFragment(1, 10))
+	reserved := newState(1).ID
+	f.confirmState(reserved)
+	require.False(f.t, f.requireOK(addProposal(firstRead, nanos)).IsReserved, "the tag ceiling is still 0")
+	require.Eventually(f.t, func() bool { return f.requireOK(addProposal(firstRead, nanos)).IsReserved }, pollTimeout, pollInterval)
+	reserved.Metadata[protocol.RegisterTags].SetNanos(nanos)
+	return reserved
+}
+
+func TestReservationOfALandSurvivesARestartUntilItsConfirm(t *testing.T) {
+	f := newFixture(t)
+	reply := f.requireOK(addProposal(newLand(1, 0, newFragment(1, 10)), 1))
+	require.True(t, reply.IsReserved)
+	require.Nil(t, reply.Consensus)
+	f.requireOK(newCommit(1))
+	f.restart()
+	require.Equal(t, newState(1).ID, f.getReservation().Write)
+	f.confirmState(newState(1).ID)
+	require.Zero(t, f.getReservation())
+}
+
+func TestDiscardWithdrawsOnlyItsOwnReservation(t *testing.T) {
+	f := newFixture(t)
+	f.requireOK(addProposal(newLand(1, 0, newFragment(1, 10)), 1))
+	require.Equal(t, newState(1).ID, f.requireOK(addProposal(newLand(2, 0, newFragment(2, 10)), 2)).Consensus.Reserved.Write)
+	require.Equal(t, newState(2).ID, f.getReservation().Write)
+	f.requireOK(protocol.Request{Kind: protocol.RequestDiscard, Fragment: protocol.Upload{Version: protocol.VersionID{2}}})
+	require.Equal(t, newState(1).ID, f.getReservation().Write)
+}
+
+func TestLandAfterItsDeadlineReservesNothing(t *testing.T) {
+	f := newFixture(t)
+	land := addProposal(newLand(1, 0, newFragment(1, 10)), 1)
+	land.Deadline = protocol.Instant{Boot: f.Now().Boot}
+	require.False(t, f.requireOK(land).IsReserved)
+	require.Zero(t, f.getReservation())
+}
+
+func TestTagReservationEndsWithItsConfirm(t *testing.T) {
+	f := newFixture(t)
+	reserved := f.reserveTags(100)
+	require.Equal(t, reserved, f.getReservation().Update)
+	f.requireOK(protocol.Request{Kind: protocol.RequestCommit, State: protocol.State{ID: reserved}})
+	require.Equal(t, reserved, f.getReservation().Update)
+	f.confirmState(reserved)
+	require.Zero(t, f.getReservation())
+}
+
+func TestUnconfirmedTagReservationAndTheCeilingAreStored(t *testing.T) {
+	f := newFixture(t)
+	reserved := f.reserveTags(100)
+	require.Eventually(t, func() bool {
+		state, err := f.GetStore().GetState(testKey)
+		return err == nil && state.Consensus != nil
+	}, pollTimeout, pollInterval)
+	f.restart()
+	require.Equal(t, reserved, f.getReservation().Update)
+	require.Greater(t, f.GetBootTagCeiling(), uint64(100))
+}
