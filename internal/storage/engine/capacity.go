@@ -141,6 +141,10 @@ func (a *capacityAccount) divideSpace(disk *diskSpace) (spareBytes int64) {
 	}
 	growthBytes -= liveBytes + liveBytes/garbageDivisor
 	disk.isFull = growthBytes < 0 || usableBytes < controlBytes/4
+	if t.isBulk() && spareBytes < disk.headroomBytes/2 && s.bulk.compactor.isExhausted.Load() {
+		// Garbage that compaction cannot free would otherwise stop the mover, and leave the store overloaded for good.
+		disk.isFull = true
+	}
 	disk.isNearFull = disk.isFull || growthBytes < liveBytes/nearFullDivisor
 	return spareBytes
 }

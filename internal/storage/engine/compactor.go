@@ -16,7 +16,8 @@ type compactor struct {
 	// output receives the copies.
 	output   logWriter
 	activity activityMeter
-	// noProgressRoundCount counts the rounds after which no space was about to be freed.
+	// noProgressRoundCount counts the rounds after which no space was about to be freed, and isExhausted says that the latest was one.
+	isExhausted          atomic.Bool
 	noProgressRoundCount atomic.Int64
 	wakeup               signal
 }
@@ -97,7 +98,9 @@ func (co *compactor) maintain(now time.Duration) (hasProgressed, isWaiting bool)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The mover can empty any flash segment, so only a full hard disk leaves no space to free.
-	if !hasProgressed && !t.hasUnpinnedEmptySegment() && (!t.isFlash() || disk.isFull) {
+	isExhausted := !hasProgressed && !t.hasUnpinnedEmptySegment() && (!t.isFlash() || disk.isFull)
+	co.isExhausted.Store(isExhausted)
+	if isExhausted {
 		co.noProgressRoundCount.Add(1)
 	}
 	hasSegments := len(t.empty) != 0 || len(t.free) != 0 || victim != nil || isPostponed

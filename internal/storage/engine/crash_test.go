@@ -126,8 +126,12 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 
 func requireRecovery(t *testing.T, image crashImage, candidates ...*model) {
 	t.Helper()
+	requireRecoveryWith(t, newManualOptions(image.fileSystem), image, candidates...)
+}
+
+func requireRecoveryWith(t *testing.T, options Options, image crashImage, candidates ...*model) {
+	t.Helper()
 	description := fmt.Sprintf("crash before operation=%+v in step=%d", image.operation, image.acknowledged)
-	options := newManualOptions(image.fileSystem)
 	s, err := Open(options)
 	require.NoError(t, err, description)
 	defer func() { require.NoError(t, s.Close()) }()
