@@ -35,6 +35,11 @@ func newDevCommand() *cobra.Command {
 		if command.Flags().Changed("proxy-cache-size") {
 			config.ProxyFlags = append(config.ProxyFlags, "--cache-size", strconv.FormatInt(int64(proxyCacheSize), 10))
 		}
+		if config.FlashQuotaBytes != 0 {
+			if err := checkFlashQuota(byteSize(config.FlashQuotaBytes)); err != nil {
+				return err
+			}
+		}
 		if emulatesHardDisks {
 			config.StorageFlags = append(config.StorageFlags, "--"+harddisk.Flag)
 		}
@@ -54,6 +59,8 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.BasePort, "base-port", config.BasePort, "port of the first proxy; the cluster uses 100 + 2 per node from there")
 	flags.Var(&proxyCacheSize, "proxy-cache-size", "--cache-size of each proxy")
 	command.Flag("proxy-cache-size").DefValue = ""
+	flags.Var((*byteSize)(&config.FlashQuotaBytes), "flash-quota", "give each storage server a flash directory with this quota")
+	command.Flag("flash-quota").DefValue = ""
 	flags.BoolVar(&emulatesHardDisks, "hard-disks", false, "emulate a hard disk without a page cache for each storage server")
 	flags.StringArrayVar(&config.StorageFlags, "storage-flag", nil, "extra argument for each storage server, such as --storage-flag=--log-level=debug")
 	flags.StringArrayVar(&config.ProxyFlags, "proxy-flag", nil, "extra argument for each proxy")
@@ -74,7 +81,7 @@ func inheritDevLayout(command *cobra.Command, config *devcluster.Config) error {
 	}
 	for name, value := range map[string]int{
 		"nodes": stored.NodeCount, "proxies": stored.ProxyCount, "controls": stored.ControlCount, "disks-per-host": stored.DisksPerHost,
-		"racks": stored.RackCount, "partitions": stored.PartitionCount, "base-port": stored.BasePort,
+		"racks": stored.RackCount, "partitions": stored.PartitionCount, "base-port": stored.BasePort, "flash-quota": int(stored.FlashQuotaBytes),
 	} {
 		if !command.Flags().Changed(name) {
 			err = errors.Join(err, command.Flags().Set(name, strconv.Itoa(value)))

@@ -13,13 +13,20 @@ import (
 func readDisksFile(path string) ([]clusterfile.Disk, error) {
 	isUsed := map[string]bool{}
 	disks, err := readArrayFile(path, "disk", clusterfile.Disk{}, func(disk *clusterfile.Disk) error {
-		if disk.Directory != "" && !filepath.IsAbs(disk.Directory) {
-			disk.Directory = filepath.Join(filepath.Dir(path), disk.Directory)
+		for _, directory := range []*string{&disk.Directory, &disk.FlashDirectory} {
+			if *directory != "" && !filepath.IsAbs(*directory) {
+				*directory = filepath.Join(filepath.Dir(path), *directory)
+			}
 		}
-		for _, field := range []struct{ name, kind, value string }{
+		type field struct{ name, kind, value string }
+		fields := []field{
 			{"name", "name", disk.Name}, {"directory", "directory", disk.Directory},
 			{"address", "address", disk.Address}, {"admin_address", "address", disk.AdminAddress},
-		} {
+		}
+		if disk.FlashDirectory != "" {
+			fields = append(fields, field{"flash_directory", "directory", disk.FlashDirectory})
+		}
+		for _, field := range fields {
 			if field.value == "" {
 				return fmt.Errorf("%s is missing", field.name)
 			}

@@ -48,4 +48,9 @@ func writeStatus(w io.Writer, s *operator.ClusterStatus) {
 	fmt.Fprintf(w, "Membership:\t%d planned moves, %d joining slots, %s\n", s.PendingMoves, s.JoiningSlots, replacement)
 	fmt.Fprintf(w, "Repair:\t%d unsettled keys, about %d missing fragments, %s\n", s.UnsettledKeys, s.MissingFragments, formatRepairRate(s.Settings.RepairBytesPerSecond))
 	fmt.Fprintf(w, "Data:\t%s live, %s on disk\n", formatBytes(s.LiveBytes), formatBytes(s.DiskBytes))
+	if flash := s.Flash; flash.CapacityBytes != 0 {
+		fmt.Fprintf(w, "Flash:\t%s live, %s used of %s, backlog %s\n", formatBytes(flash.LiveBytes),
+			formatBytes(flash.CapacityBytes-flash.AvailableBytes), formatBytes(flash.CapacityBytes), formatBytes(flash.BacklogBytes))
+		fmt.Fprintf(w, "Hard disks:\t%s live, %s unsorted\n", formatBytes(s.HardDiskLiveBytes), formatBytes(flash.UnsortedDiskBytes))
+	}
 }

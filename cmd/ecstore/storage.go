@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -22,6 +23,9 @@ const storageOverhead = 160 << 20
 
 const defaultStorageCache = 256 << 20
 
+// minFlashQuota leaves the backlog of the hard disk room for a few pieces of the largest size.
+const minFlashQuota = 64 << 20
+
 // minTunedCache keeps the default collector and small pages in the many small processes of a large
 // dev cluster, whose resident memory matters more than their speed.
 const minTunedCache = 64 << 20
@@ -33,6 +37,7 @@ const syncsPerProcessor = 250
 // storageFlags apply to each disk.
 type storageFlags struct {
 	cacheSize, segmentSize byteSize
+	flashQuota             byteSize
 	commitInterval         time.Duration
 	maxKeyCount            int64
 	usesLoopbackTLS        bool
@@ -41,11 +46,14 @@ type storageFlags struct {
 
 func newStorageCommand() *cobra.Command {
 	var flags storageFlags
+	var flashDirectory string
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		flags.configureHeap(1)
-		return flags.serveStorage(ctx, p, nil, 1)
+		return flags.serveStorage(ctx, p, flashDirectory, nil, 1)
 	})
 	flags.addFlags(command)
+	command.Flags().StringVar(&flashDirectory, "flash-dir", "", "existing directory on an SSD for the log, the index and the small objects, if --dir is on a hard disk")
+	command.MarkFlagsRequiredTogether("flash-dir", "flash-quota")
 	return command
 }
 
@@ -53,10 +61,19 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	f.cacheSize, f.segmentSize = defaultStorageCache, 32<<20
 	command.Flags().Var(&f.cacheSize, "cache-size", "memory for cached key records and index blocks")
 	command.Flags().Var(&f.segmentSize, "segment-size", "size of a log segment file")
+	command.Flags().Var(&f.flashQuota, "flash-quota", "space that a server may use in its flash directory")
+	command.Flag("flash-quota").DefValue = ""
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
 	command.Flags().BoolVar(&f.usesLoopbackTLS, "loopback-tls", false, "use TLS on a loopback address too, to measure its cost on one machine")
 	command.Flags().BoolVar(&f.emulatesHardDisk, harddisk.Flag, false, "give the data directory the timing of a hard disk without a page cache, for benchmarks")
 	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
+}
+
+func checkFlashQuota(quota byteSize) error {
+	if quota < minFlashQuota {
+		return fmt.Errorf("--flash-quota is %s: a flash directory needs at least %s", &quota, formatBytes(minFlashQuota))
+	}
+	return nil
 }
 
 // getCacheMemory includes the runtime's reserve, which storageOverhead covers only for defaultStorageCache.
@@ -82,11 +99,17 @@ func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
 	return isLimited
 }
 
-func (f *storageFlags) serveStorage(ctx context.Context, p *process, host *rpc.Host, diskCount int) error {
+func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {
 	options := engine.Options{
 		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
 		MinCommitInterval: f.commitInterval, MaxKeyCount: f.getMaxKeyCount(heap.GetMemoryBytes(), diskCount), Logger: p.logger,
 		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
+	}
+	if flashDirectory != "" {
+		if err := checkFlashQuota(f.flashQuota); err != nil {
+			return err
+		}
+		options.FlashDirectory, options.FlashQuotaBytes = flashDirectory, int64(f.flashQuota)
 	}
 	if f.emulatesHardDisk {
 		disk := new(harddisk.Disk)

@@ -54,7 +54,7 @@ func newStorageHostCommand() *cobra.Command {
 	h.shared.addCommonFlags(command)
 	h.shared.addDataPathFlags(command)
 	h.flags.addFlags(command)
-	command.Flags().StringVar(&h.disksFile, "disks-file", "", "JSON array of each disk's name, directory, address and admin_address, reloaded on SIGHUP")
+	command.Flags().StringVar(&h.disksFile, "disks-file", "", "JSON array of each disk's name, directory, address, admin_address and optional flash_directory, reloaded on SIGHUP")
 	markFlagsRequired(command, "disks-file")
 	return command
 }
@@ -157,6 +157,6 @@ func (h *storageHost) serveDisk(ctx context.Context, disk clusterfile.Disk, logg
 		credentials: h.shared.credentials, controlEndpoints: h.shared.controlEndpoints, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
 	}
 	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error {
-		return h.flags.serveStorage(ctx, p, h.transport, int(h.diskCount.Load()))
+		return h.flags.serveStorage(ctx, p, disk.FlashDirectory, h.transport, int(h.diskCount.Load()))
 	}))
 }

@@ -43,10 +43,6 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 // readFragment returns the bytes of a small fragment, and opens a large one as a stream.
 func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (data []byte, err error) {
 	s, key := e.server, e.request.Key
-	// A non-blocking read that misses the page cache starts the I/O anyway, so on a busy disk it would bypass the queue.
-	if !mayBlock && (s.workers.isDiskBusy.Load() || e.call.GetFaults().IsDiskSlow()) {
-		return nil, engine.ErrWouldBlock
-	}
 	if fragment.Size > wire.MaxInlineFragment && !fragment.HasCopy {
 		if !mayBlock {
 			return nil, engine.ErrWouldBlock
@@ -56,6 +52,13 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 			return nil, err
 		}
 		return nil, s.streams.addFragment(getStreamTenant(e.call.Lane(), key), e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
+	}
+	if workers := s.selectWorkers(fragment); workers != e.workers {
+		e.workers, mayBlock = workers, false
+	}
+	// A non-blocking read that misses the page cache starts the I/O anyway, so on a busy disk it would bypass the queue.
+	if !mayBlock && (e.workers.isDiskBusy.Load() || e.call.GetFaults().IsDiskSlow()) {
+		return nil, engine.ErrWouldBlock
 	}
 	data = buffer.Get(int(fragment.Size) + len(key) + engine.ReadOverheadBytes)[:0]
 	e.buffers = append(e.buffers, data)
@@ -69,7 +72,8 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 // openFragment is a fragment of a stream.
 type openFragment struct {
 	*engine.FragmentReader
-	key string
+	key     string
+	workers *workerPool
 	// layout is nil if the server lacks the marker of the fragment's version.
 	layout *erasure.Layout
 }
@@ -79,7 +83,7 @@ func (s *Server) openFragment(key string, fragment *protocol.Fragment) (*openFra
 	if err != nil {
 		return nil, err
 	}
-	open := &openFragment{key: key}
+	open := &openFragment{key: key, workers: s.selectWorkers(fragment)}
 	if state.State.IsLive() && state.State.ID.Version.ID == fragment.Version {
 		open.layout = new(erasure.NewLayout(state.State.Marker))
 	}

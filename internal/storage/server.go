@@ -54,14 +54,15 @@ type Server struct {
 	reservations     protocol.ReservationLog
 	tags             tagKeeper
 
-	workers       *workerPool
-	streams       *streamTable
-	verifications verificationTable
-	handlers      [256]atomic.Pointer[rpc.Handler]
-	copies        copyKeeper
-	metrics       metrics
-	logger        *slog.Logger
-	logLimiter    rate.Sometimes
+	workers         *workerPool
+	hardDiskWorkers *workerPool
+	streams         *streamTable
+	verifications   verificationTable
+	handlers        [256]atomic.Pointer[rpc.Handler]
+	copies          copyKeeper
+	metrics         metrics
+	logger          *slog.Logger
+	logLimiter      rate.Sometimes
 }
 
 const laneCount = rpc.LaneRepair + 1
@@ -87,6 +88,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.partitions.initialize(config.PartitionCount)
 	s.workers = newWorkerPool(maxWorkerCount, getWorkerLimits(), queuePolicy)
+	s.hardDiskWorkers = newWorkerPool(maxHardDiskWorkerCount, getWorkerLimits(), queuePolicy)
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.verifications.entries = make(map[verificationID]*verification)
 	s.metrics.initialize(config.Store.Directory)
@@ -110,6 +112,7 @@ func (s *Server) Close() error {
 	s.tags.stopSweeps()
 	s.joins.releases.Wait()
 	s.workers.close()
+	s.hardDiskWorkers.close()
 	s.streams.closeAll()
 	return s.store.Close()
 }

@@ -91,7 +91,7 @@ func (e *exchange) joinVerification(fragment protocol.Fragment) (isWaiting bool)
 		if fragment.Size > maxInteractiveVerifyBytes {
 			request.Priority = max(request.Priority, admission.PriorityBulk)
 		}
-		s.workers.submitTask(v, request)
+		s.selectWorkers(&fragment).submitTask(v, request)
 	}
 	return isWaiting
 }

@@ -34,7 +34,7 @@ func (s *Server) handleStreamWindow(call rpc.Call, payload []byte) error {
 		// A shed window would only be sent again. Its sender bounds the windows in flight, and sheds whole ranges.
 		request := buildAdmissionRequest(getScheduling(call, payload), w.reader.key)
 		request.HasStarted = true
-		s.workers.submitTask(w, request)
+		w.reader.workers.submitTask(w, request)
 	}
 	return nil
 }

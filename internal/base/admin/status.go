@@ -12,9 +12,11 @@ type StorageStatus struct {
 	IncompleteKeys int64 `json:"incomplete_keys"`
 	LiveBytes      int64 `json:"live_bytes"`
 	DiskBytes      int64 `json:"disk_bytes"`
-	// CapacityBytes and AvailableBytes describe the file system. Both are 0 if it reports no usage.
+	// CapacityBytes and AvailableBytes describe the file system of the data directory. Both are 0 if it reports no usage.
 	CapacityBytes  int64 `json:"capacity_bytes"`
 	AvailableBytes int64 `json:"available_bytes"`
+	// Flash is nil without a flash directory. LiveBytes and DiskBytes include its bytes.
+	Flash *FlashStatus `json:"flash,omitempty"`
 	// Full says that the server refuses fragments, and NearFull that it will after a tenth more data.
 	NearFull bool `json:"near_full"`
 	Full     bool `json:"full"`
@@ -25,6 +27,27 @@ type StorageStatus struct {
 	// ScrubGeneration is the latest requested scrub that the server has completed.
 	ScrubGeneration uint64       `json:"scrub_generation"`
 	Repair          RepairStatus `json:"repair"`
+}
+
+// FlashStatus describes the flash directory of a server, or totals those of a cluster.
+type FlashStatus struct {
+	// CapacityBytes is the quota, or less if its file system lacks the space for that.
+	CapacityBytes  int64 `json:"capacity_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
+	LiveBytes      int64 `json:"live_bytes"`
+	// BacklogBytes is the part of LiveBytes in segments whose large records have yet to move to the hard disk.
+	BacklogBytes int64 `json:"backlog_bytes"`
+	// UnsortedDiskBytes is the live bytes of the segments on the hard disk that may have small records.
+	UnsortedDiskBytes int64 `json:"unsorted_disk_bytes"`
+}
+
+// Add adds other to f.
+func (f *FlashStatus) Add(other *FlashStatus) {
+	f.CapacityBytes += other.CapacityBytes
+	f.AvailableBytes += other.AvailableBytes
+	f.LiveBytes += other.LiveBytes
+	f.BacklogBytes += other.BacklogBytes
+	f.UnsortedDiskBytes += other.UnsortedDiskBytes
 }
 
 // RepairStatus describes the background work of a storage server. Counts begin at its start.

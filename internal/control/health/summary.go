@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"ecstore/internal/base/admin"
 	"ecstore/internal/protocol"
 )
 
@@ -34,6 +35,9 @@ type Summary struct {
 	UnsettledKeys   int64 `json:"unsettled_keys"`
 	LiveBytes       int64 `json:"live_bytes"`
 	DiskBytes       int64 `json:"disk_bytes"`
+	// Flash totals the flash directories, and HardDiskLiveBytes the rest of LiveBytes on their servers.
+	Flash             admin.FlashStatus `json:"flash,omitzero"`
+	HardDiskLiveBytes int64             `json:"hard_disk_live_bytes,omitzero"`
 
 	NodesByCondition map[Condition]int `json:"nodes_by_condition"`
 
@@ -70,6 +74,10 @@ func (c *Cluster) Summarize() Summary {
 			s.UnsettledKeys += n.Status.UnsettledKeys
 			s.LiveBytes += n.Status.LiveBytes
 			s.DiskBytes += n.Status.DiskBytes
+			if flash := n.Status.Flash; flash != nil {
+				s.Flash.Add(flash)
+				s.HardDiskLiveBytes += n.Status.LiveBytes - flash.LiveBytes
+			}
 		}
 	}
 	s.DownNodes, s.CatchingUpNodes = s.NodesByCondition[ConditionDown], s.NodesByCondition[ConditionCatchingUp]

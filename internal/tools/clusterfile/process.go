@@ -34,6 +34,8 @@ type Disk struct {
 	Directory    string `json:"directory"`
 	Address      string `json:"address"`
 	AdminAddress string `json:"admin_address"`
+	// FlashDirectory is the --flash-dir of a server in its own process.
+	FlashDirectory string `json:"flash_directory,omitempty"`
 	// FaultFile replaces the host's --fault-file.
 	FaultFile string `json:"fault_file,omitempty"`
 }
@@ -44,7 +46,8 @@ func (p *Process) ListServers() []Disk {
 		return p.Disks
 	}
 	adminAddress, _ := p.LookupFlag("--admin-address")
-	return []Disk{{Name: p.ID, Directory: p.DataDirectory, Address: p.Address, AdminAddress: adminAddress}}
+	flashDirectory, _ := p.LookupFlag("--flash-dir")
+	return []Disk{{Name: p.ID, Directory: p.DataDirectory, Address: p.Address, AdminAddress: adminAddress, FlashDirectory: flashDirectory}}
 }
 
 // CheckReady returns nil if every server of the process is ready.
@@ -67,8 +70,16 @@ func (p *Process) FindLockHolder() int {
 	return 0
 }
 
-// PrepareDisks creates the directories of Disks, and writes the disks file that Argv names, if any.
+// PrepareDisks creates the flash directories and those of Disks, and writes the disks file that Argv names, if any.
 func (p *Process) PrepareDisks() error {
+	for _, server := range p.ListServers() {
+		if server.FlashDirectory == "" {
+			continue
+		}
+		if err := fsutil.CreateDirectory(server.FlashDirectory); err != nil {
+			return err
+		}
+	}
 	path, found := p.LookupFlag("--disks-file")
 	if !found {
 		return nil

@@ -40,6 +40,8 @@ type Config struct {
 	Directory string `json:"-"`
 	Layout
 	ProxyCount int `json:"proxies"`
+	// FlashQuotaBytes, if not 0, gives each storage server a flash directory inside its own.
+	FlashQuotaBytes int64 `json:"flash_quota_bytes,omitempty"`
 	// The flags follow the launcher's own arguments, and so override them.
 	StorageFlags       []string          `json:"storage_flags"`
 	ProxyFlags         []string          `json:"proxy_flags"`

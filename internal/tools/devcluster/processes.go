@@ -26,6 +26,7 @@ const (
 
 const (
 	faultDirectoryName = "faults"
+	flashDirectoryName = "flash"
 	storageNameFormat  = "storage-%d"
 	// Above largeNodeCount nodes, the caches of all storage servers share cacheBudget bytes, and
 	// their active segments segmentBudget.
@@ -141,6 +142,16 @@ func (c *Config) describeProxies() []clusterfile.Process {
 	return processes
 }
 
+func (c *Config) addFlashDirectories(process *clusterfile.Process) {
+	process.Argv = append(process.Argv, "--flash-quota", strconv.FormatInt(c.FlashQuotaBytes, 10))
+	if len(process.Disks) == 0 {
+		process.Argv = append(process.Argv, "--flash-dir", filepath.Join(process.DataDirectory, flashDirectoryName))
+	}
+	for index, disk := range process.Disks {
+		process.Disks[index].FlashDirectory = filepath.Join(disk.Directory, flashDirectoryName)
+	}
+}
+
 // describeStorageServers returns the processes of the nodes that belong to this launcher and have
 // not been removed.
 func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Process {
@@ -172,6 +183,9 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 	}
 	for index := range processes {
 		process := &processes[index]
+		if c.FlashQuotaBytes != 0 {
+			c.addFlashDirectories(process)
+		}
 		if c.NodeCount > largeNodeCount {
 			formatShare := func(budget int64) string { return strconv.FormatInt(max(budget/int64(c.NodeCount)>>20, 1)<<20, 10) }
 			process.Argv = append(process.Argv, "--cache-size", formatShare(min(cacheBudget, int64(c.NodeCount)*maxSharedCacheSize)), "--segment-size", formatShare(segmentBudget),

@@ -24,6 +24,8 @@ func newAction(spec *Fault, t *target, random *rand.Rand) action {
 		return action{func() error { return t.stop(syscall.SIGTERM) }, t.start}
 	case Wipe:
 		return action{kill, t.startWithEmptyDisk}
+	case LoseFlash:
+		return action{kill, func() error { return errors.Join(t.replaceFlashDirectories(), t.start()) }}
 	case Restore:
 		return action{kill, func() error { return errors.Join(t.restoreSnapshot(), t.start()) }}
 	case Corrupt:

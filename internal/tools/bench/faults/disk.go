@@ -28,6 +28,21 @@ func createEmptyDirectory(path string) error {
 	return os.Mkdir(path, 0o700)
 }
 
+// replaceFlashDirectories does for a stopped process what an operator does after the loss of its flash device.
+func (t *target) replaceFlashDirectories() error {
+	for _, server := range t.ListServers() {
+		relative, err := filepath.Rel(t.DataDirectory, server.FlashDirectory)
+		if err != nil || relative == "." || !filepath.IsLocal(relative) {
+			return fmt.Errorf("flash_directory=%q of server %s is not below data_directory=%q", server.FlashDirectory, server.Name, t.DataDirectory)
+		}
+		err = errors.Join(createEmptyDirectory(server.FlashDirectory), os.WriteFile(filepath.Join(server.Directory, "store", "REPLACE_FLASH"), nil, 0o600))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // takeSnapshot copies the data directory of a paused process, which gives the image of a crash.
 func (t *target) takeSnapshot() error {
 	if err := createEmptyDirectory(t.getSnapshotDirectory()); err != nil {

@@ -18,29 +18,31 @@ type Kind string
 
 // The kinds of fault. docs/development/benchmarking.md describes them.
 const (
-	Lag      Kind = "lag"
-	Pause    Kind = "pause"
-	Kill     Kind = "kill"
-	Restart  Kind = "restart"
-	Cut      Kind = "cut"
-	Wipe     Kind = "wipe"
-	Restore  Kind = "restore"
-	Corrupt  Kind = "corrupt"
-	DiskFull Kind = "disk-full"
-	Skew     Kind = "skew"
-	SlowDisk Kind = "slow-disk"
-	SlowLink Kind = "slow-link"
+	Lag       Kind = "lag"
+	Pause     Kind = "pause"
+	Kill      Kind = "kill"
+	Restart   Kind = "restart"
+	Cut       Kind = "cut"
+	Wipe      Kind = "wipe"
+	LoseFlash Kind = "lose-flash"
+	Restore   Kind = "restore"
+	Corrupt   Kind = "corrupt"
+	DiskFull  Kind = "disk-full"
+	Skew      Kind = "skew"
+	SlowDisk  Kind = "slow-disk"
+	SlowLink  Kind = "slow-link"
 )
 
-// randomKinds leaves out the kinds that lower the capacity, because their refusals depend on the load.
+// randomKinds leaves out the kinds that lower the capacity, because their refusals depend on the load, and
+// LoseFlash, which not every cluster can have.
 var (
 	randomKinds = []Kind{Lag, Pause, Kill, Restart, Cut, Wipe, Restore, Corrupt, DiskFull, Skew}
-	kinds       = slices.Concat(randomKinds, []Kind{SlowDisk, SlowLink})
+	kinds       = slices.Concat(randomKinds, []Kind{SlowDisk, SlowLink, LoseFlash})
 )
 
 func (k Kind) lowersCapacity() bool { return k == SlowDisk || k == SlowLink }
 
-func (k Kind) losesData() bool { return k == Wipe || k == Restore || k == Corrupt }
+func (k Kind) losesData() bool { return k == Wipe || k == LoseFlash || k == Restore || k == Corrupt }
 
 func (k Kind) usesFaultFile() bool {
 	return k == Lag || k == Cut || k == DiskFull || k == Skew || k.lowersCapacity()
@@ -108,7 +110,7 @@ func Parse(text string) (Fault, error) {
 		"direction": fields.SetString(&parsed.Direction), "peers": fields.SetList(&parsed.Peers), "bytes": fields.SetInt(&parsed.ByteCount),
 		"reads": fields.SetInt(&parsed.ReadsPerSecond), "latency": fields.SetDuration(&parsed.Latency), "mbit": fields.SetInt(&parsed.MegabitsPerSecond),
 	})
-	if parsed.Duration == untilLoadEnds && (parsed.Kind == Restart || parsed.Kind == Wipe) {
+	if parsed.Duration == untilLoadEnds && (parsed.Kind == Restart || parsed.Kind == Wipe || parsed.Kind == LoseFlash) {
 		parsed.Duration = 0
 	}
 	if parsed.Role == "" {

@@ -1,0 +1,15 @@
+package storage
+
+import "ecstore/internal/protocol"
+
+// maxHardDiskWorkerCount fills the command queue of a SATA disk. Further reads wait in the order of their priorities.
+const maxHardDiskWorkerCount = 32
+
+// selectWorkers returns the pool for a read of the bytes of fragment. With a flash directory the hard disk has its own pool,
+// so that its reads, which take a hundred times as long, never occupy the workers of the tiles.
+func (s *Server) selectWorkers(fragment *protocol.Fragment) *workerPool {
+	if s.store.IsOnHardDisk(fragment) {
+		return s.hardDiskWorkers
+	}
+	return s.workers
+}
