@@ -62,9 +62,10 @@ type bulkTier struct {
 }
 
 func newBulkTier(s *Store) *bulkTier {
-	b := &bulkTier{tier: tier{segmentBytes: s.options.bulkSegmentBytes, groupBytes: bulkGroupBytes}, promoted: newOutput(&s.primary)}
+	b := &bulkTier{tier: tier{segmentBytes: s.options.bulkSegmentBytes, groupBytes: bulkGroupBytes}}
 	b.initialize(s, s.options.Directory, new(capacityAccount), new(diskio.CallMonitor))
 	b.compactor.initialize(&b.tier)
+	b.promoted = b.compactor.newOutput(&s.primary)
 	b.mover.initialize(&b.tier)
 	return b
 }

@@ -23,7 +23,7 @@ type compactor struct {
 }
 
 func (co *compactor) initialize(t *tier) {
-	co.store, co.tier, co.output, co.wakeup = t.store, t, newOutput(t), newSignal()
+	co.store, co.tier, co.output, co.wakeup = t.store, t, co.newOutput(t), newSignal()
 }
 
 // startCompactors starts a goroutine for each compactor.
@@ -115,7 +115,7 @@ func (s *Store) expireRecords(now time.Duration) bool {
 
 // checkCompaction logs the result of a compaction, and reports whether that has succeeded.
 func (s *Store) checkCompaction(err error) bool {
-	if err != nil && !s.isClosed.Load() {
+	if err != nil && err != errWriterBusy && !s.isClosed.Load() {
 		s.logFailure("compaction failed", err)
 	}
 	return err == nil

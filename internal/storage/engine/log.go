@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,8 @@ const (
 type logWriter struct {
 	// outputTier is that of a writer of compaction. It is nil for those of the committer, which write to the primary tier.
 	outputTier *tier
+	// roundMutex is the compactor.mutex that guards a writer of compaction.
+	roundMutex *sync.Mutex
 	// active is nil until the next group needs a segment. A segment is never appended to after a
 	// restart or a failed write, so nothing valid can follow a torn group.
 	active *segment
@@ -37,7 +40,9 @@ type logWriter struct {
 	reference logrecord.Record
 }
 
-func newOutput(t *tier) logWriter { return logWriter{outputTier: t, previous: logrecord.NoPredecessor} }
+func (co *compactor) newOutput(t *tier) logWriter {
+	return logWriter{outputTier: t, roundMutex: &co.mutex, previous: logrecord.NoPredecessor}
+}
 
 // appendGroup writes and syncs appliedRecords and the records of operations, and sets their locations.
 func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) error {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (co *compactor) chooseVictim(now time.Duration, isIdle bool) (victim *segme
 		copiedBytes := g.getCopiedBytes(now, disk.isLow)
 		utilization := float64(copiedBytes) / float64(g.fileBytes)
 		switch {
-		case g.isActive && (!isIdle || g.output != nil && g.output != &co.output), !g.isActive && copiedBytes == 0, copiedBytes > maxCopiedBytes:
+		case g.isActive && !isIdle, !g.isActive && copiedBytes == 0, copiedBytes > maxCopiedBytes:
 		case g.fileBytes-copiedBytes < minVictimGarbageBytes || utilization >= lowest || s.space.missing[g]:
 		case g.nextCompaction > now:
 			isPostponed = true
@@ -128,10 +129,11 @@ func (co *compactor) getGarbageShare(now time.Duration, disk *diskSpace, isIdle 
 		return reserveGarbageShare, true
 	case spareBytes+pendingBytes < disk.headroomBytes:
 		share, allowance = minGarbageShare, 0
-	case t.isBulk() && !disk.isLow:
-		share, allowance = bulkGarbageShare, t.segmentBytes
 	case isIdle || disk.isLow:
 		share, allowance = idleGarbageShare, min(t.segmentBytes, idleAllowanceBytes)
+	}
+	if t.isBulk() && !disk.isLow {
+		share, allowance = bulkGarbageShare, min(allowance, t.segmentBytes)
 	}
 	return share, garbageBytes > int64(share*float64(t.liveBytes))+allowance
 }
@@ -145,18 +147,35 @@ func (s *Store) requestSeal() error {
 	return batch.wait()
 }
 
+// errWriterBusy postpones the compaction of an active segment, because another compactor is in a round.
+var errWriterBusy = errors.New("the writer of the segment is busy")
+
+// sealActiveSegment never waits for another compactor, which may be waiting for a hard disk.
+func (co *compactor) sealActiveSegment(g *segment) error {
+	w := g.output
+	if w == nil {
+		return co.store.requestSeal()
+	}
+	if w.roundMutex != &co.mutex {
+		if !w.roundMutex.TryLock() {
+			return errWriterBusy
+		}
+		defer w.roundMutex.Unlock()
+	}
+	if w.active == g {
+		co.store.sealSegment(w)
+	}
+	return nil
+}
+
 // compactSegment copies the live records of g, after which g is empty.
 func (co *compactor) compactSegment(g *segment) error {
 	s, capacity := co.store, co.tier.capacity
 	s.mutex.Lock()
 	isActive, copiedBytes := g.isActive, g.getCopiedBytes(s.getUptime(), capacity.disk.Load().isLow)
 	s.mutex.Unlock()
-	if g == co.output.active {
-		s.sealSegment(&co.output)
-		return nil
-	}
 	if isActive {
-		return s.requestSeal()
+		return co.sealActiveSegment(g)
 	}
 	capacity.victimBytes.Store(copiedBytes)
 	defer capacity.victimBytes.Store(0)

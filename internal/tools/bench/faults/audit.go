@@ -21,6 +21,8 @@ import (
 const (
 	// maxDiskRatio bounds the disk use of an idle cluster, relative to the coded size of its objects.
 	maxDiskRatio = 1.3
+	// maxTieredDiskRatio replaces it with flash directories, because a hard disk keeps 50% of garbage instead of 10%.
+	maxTieredDiskRatio = 1.7
 	// maxObjectOverheadBytes is the alternative bound for small objects, beyond their coded size. Each of the
 	// 14 servers keeps a key state and a record header per object, whatever its size.
 	maxObjectOverheadBytes = 6500
@@ -43,6 +45,7 @@ type Audit struct {
 	// DiskBytes is the space allocated to the storage servers' directories.
 	DiskBytes int64   `json:"disk_bytes"`
 	Seconds   float64 `json:"seconds"`
+	hasFlash  bool
 	// Error is empty if and only if the audit passed.
 	Error string `json:"error,omitempty"`
 }
@@ -64,6 +67,7 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 		return err
 	}
 	servers := cluster.FilterByRole(clusterfile.RoleStorage)
+	_, a.hasFlash = servers[0].LookupFlag("--flash-quota")
 	formatStoreKey, err := resolveStoreKeys(ctx, servers[0], dataset)
 	if err != nil {
 		return err
@@ -90,9 +94,13 @@ func (a *Audit) checkLimits() error {
 	if a.IncompleteKeyCount > 0 {
 		return fmt.Errorf("%d keys are neither complete nor absent, such as %q", a.IncompleteKeyCount, a.IncompleteSamples[0].Key)
 	}
-	if float64(a.DiskBytes) > maxDiskRatio*float64(a.CodedBytes) && a.DiskBytes-a.CodedBytes > maxObjectOverheadBytes*int64(a.CompleteKeyCount) {
+	maxRatio := maxDiskRatio
+	if a.hasFlash {
+		maxRatio = maxTieredDiskRatio
+	}
+	if float64(a.DiskBytes) > maxRatio*float64(a.CodedBytes) && a.DiskBytes-a.CodedBytes > maxObjectOverheadBytes*int64(a.CompleteKeyCount) {
 		return fmt.Errorf("disk_bytes=%d exceeds %g times coded_bytes=%d, and coded_bytes plus %d bytes for each of %d objects",
-			a.DiskBytes, maxDiskRatio, a.CodedBytes, maxObjectOverheadBytes, a.CompleteKeyCount)
+			a.DiskBytes, maxRatio, a.CodedBytes, maxObjectOverheadBytes, a.CompleteKeyCount)
 	}
 	return nil
 }
