@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/heap"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control/catalog/mirror"
@@ -57,6 +58,7 @@ func newProxyCommand() *cobra.Command {
 
 func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	heap.Configure(int64(f.cacheSize) + proxyOverhead)
+	cpuload.Start(ctx)
 	if f.uploadExpiry <= 0 {
 		return fmt.Errorf("--upload-expiry must be positive, got %s", f.uploadExpiry)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/heap"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
@@ -49,6 +50,7 @@ func newStorageCommand() *cobra.Command {
 	var flashDirectory string
 	command := newDataPathCommand("storage", "Run a storage server on one disk", false, func(ctx context.Context, p *process) error {
 		flags.configureHeap(1)
+		configureStorageRuntime(ctx)
 		return flags.serveStorage(ctx, p, flashDirectory, nil, 1)
 	})
 	flags.addFlags(command)
@@ -97,6 +99,11 @@ func (f *storageFlags) configureHeap(diskCount int) (isLimited bool) {
 		heap.Configure(f.getHeapLimit(diskCount))
 	}
 	return isLimited
+}
+
+func configureStorageRuntime(ctx context.Context) {
+	cpuload.SlowRuntimeMonitor()
+	cpuload.Start(ctx)
 }
 
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {

@@ -70,6 +70,7 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 		return err
 	}
 	isHeapLimited := h.flags.configureHeap(len(disks))
+	configureStorageRuntime(ctx)
 	h.transport = rpc.NewHost()
 	defer h.transport.Close()
 	defer h.tasks.Wait()

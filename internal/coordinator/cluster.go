@@ -36,10 +36,11 @@ type Cluster struct {
 
 	latencies [trafficClassCount]latencyEstimate
 	// readLatency covers classRead and classFetch together.
-	readLatency latencyEstimate
-	hedges      hedgeBudget
-	jitter      jitterDetector
-	_           [prefetch.LineBytes]byte
+	readLatency   latencyEstimate
+	recentLatency recentLatency
+	hedges        hedgeBudget
+	jitter        jitterDetector
+	_             [prefetch.LineBytes]byte
 	// overloadEnd is the uptime at which the last ReportOverload expires.
 	overloadEnd atomic.Int64
 	// hasJitter is the result of detectJitter.
@@ -67,6 +68,7 @@ func getUptime() time.Duration { return time.Since(processStart) }
 func NewCluster(config Config) *Cluster {
 	cluster := &Cluster{config: config}
 	cluster.view.Store(&view{})
+	config.Client.FollowReplyLatency(cluster.getBatchingLatency)
 	cluster.learned = make([]atomic.Pointer[protocol.Assignment], len(config.GetMap().Partitions))
 	return cluster
 }

@@ -96,12 +96,15 @@ func (e *latencyEstimate) getMedian() time.Duration { return time.Duration(e.med
 
 // moveMedian moves the estimate one step toward latency. Concurrent steps may overwrite each other.
 func (e *latencyEstimate) moveMedian(latency time.Duration) {
-	median := e.median.Load()
-	step := median/32 + int64(time.Microsecond)
-	if int64(latency) < median {
-		step = -step
+	e.median.Store(int64(stepToward(e.getMedian(), latency)))
+}
+
+func stepToward(median, latency time.Duration) time.Duration {
+	step := median/32 + time.Microsecond
+	if latency < median {
+		return median - step
 	}
-	e.median.Store(median + step)
+	return median + step
 }
 
 func (e *latencyEstimate) detectCongestion(margin, now time.Duration) {
@@ -164,7 +167,7 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 		return
 	}
 	c.readLatency.moveMedian(latency)
-	c.config.Client.SetReplyLatency(c.GetReadLatency(), int64(now) < c.overloadEnd.Load())
+	c.recentLatency.observeLatency(latency, now)
 }
 
 // GetReadLatency returns the median time that a server takes to answer an interactive read.

@@ -128,7 +128,7 @@ func (q *stagingQueue) drainMessages() {
 		err := message.channel.enqueueMessage(draft, message.receiver, message.token)
 		if err != nil {
 			// The channel may have closed long ago, and then has to be replaced.
-			err = message.channel.peer.sendMessage(LaneInteractive, Bytes(draft.data[headerSize:]), len(draft.data), message.receiver, message.token)
+			err = message.channel.peer.sendMessage(message.channel.connection.lane, Bytes(draft.data[headerSize:]), len(draft.data), message.receiver, message.token)
 		}
 		if err != nil && message.receiver != nil {
 			q.failMessage(*message, err)

@@ -64,6 +64,26 @@ func TestBatchedCallsReceiveTheirOwnReplies(t *testing.T) {
 	callers.Wait()
 }
 
+func TestChangeLaneSharesTheSweepsOfReads(t *testing.T) {
+	peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), true)
+	for range 2 {
+		_, err := peer.Exchange(t.Context(), LaneChange, Bytes("echo"))
+		require.NoError(t, err)
+	}
+	closedChannel := peer.loadChannel(LaneChange)
+	require.Same(t, peer.loadChannel(LaneInteractive).stagingFlusher.Load(), closedChannel.stagingFlusher.Load())
+
+	// A staged message stays on its lane when its connection has to be replaced.
+	outcomes := make(chan callOutcome, 1)
+	receiver := ReceiverFunc(func(_ uint32, payload []byte, err error) { outcomes <- callOutcome{string(payload), err} })
+	var batch Batch
+	require.NoError(t, batch.Send(peer, LaneChange, Bytes("echo"), 4, receiver, 0))
+	closedChannel.connection.closeLink(errIdle)
+	batch.Flush()
+	require.Equal(t, callOutcome{payload: "echo"}, awaitValue(t, outcomes))
+	require.NotSame(t, closedChannel, peer.loadChannel(LaneChange))
+}
+
 func TestNotifyDoesNotOvertakeAFlushedBatch(t *testing.T) {
 	received := make(chan string, 4)
 	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, payload []byte) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -20,7 +21,7 @@ type clientChannel struct {
 
 	// failure is set if the channel was closed without its connection.
 	failure atomic.Pointer[error]
-	// stagingFlusher is set while the channel is interactive, connected and below half of its limits.
+	// stagingFlusher is set while the channel is batched, connected and below half of its limits.
 	stagingFlusher atomic.Pointer[flusher]
 
 	// id is dialedChannel, incarnation is 0 and blocker is inactive until bindRouteLocked.
@@ -59,7 +60,7 @@ func (c *clientChannel) enqueueMessage(draft pendingFrame, receiver Receiver, to
 	var stagingFlusher *flusher
 	switch {
 	case err != nil:
-	case connection.lane == LaneInteractive && !c.exceedsLimitsLocked(2):
+	case connection.lane.isBatched() && !c.exceedsLimitsLocked(2):
 		stagingFlusher = connection.flusher
 	case c.exceedsLimitsLocked(1) && (receiver != nil || c.exceedsSizeLimitLocked(1)):
 		err = ErrQueueFull
@@ -105,7 +106,7 @@ func (c *clientChannel) appendMessageLocked(draft pendingFrame, receiver Receive
 		kind, callID = kindRequest, connection.calls.addCall(pendingCall{
 			receiver: receiver, channel: c, token: token, startTick: connection.tick, earliestStart: connection.silentSince,
 		})
-		if connection.flusher != nil && connection.lane == LaneInteractive {
+		if connection.flusher != nil && connection.lane.isBatched() {
 			callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
 		}
 	}
@@ -218,6 +219,7 @@ func (c *Client) admitConnection(connection *clientConnection, socket *socket, s
 		}
 	}
 	connection.hostID, connection.routes = server.HostID, server.routes
+	connection.reportsUtilization = server.version >= format.Version4
 	connection.mutex.Lock()
 	connection.attachSocketLocked(socket, &c.flushers)
 	connection.dialed.bindRouteLocked(dialed)

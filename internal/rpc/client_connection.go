@@ -40,6 +40,8 @@ type clientConnection struct {
 	// hostID and routes are those of the server's latest hello. Client.mutex protects them.
 	hostID uint64
 	routes []route
+	// reportsUtilization is set before the first reply, if the wire version has that.
+	reportsUtilization bool
 	// redialTime is the readClock value at which the dial back-off ends.
 	redialTime atomic.Int64
 

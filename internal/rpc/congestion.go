@@ -21,18 +21,24 @@ const (
 	maxFramesPerInterval = 16
 )
 
-// SetReplyLatency reports the typical latency of calls that need no disk write. While the connections
-// are busy, interactive requests wait up to half of it to share a write. isOverloaded lifts
+// FollowReplyLatency sets the function that returns the present latency of calls that need no disk write, or 0 if that is
+// unknown. While the connections are busy, interactive requests wait up to half of it to share a write. isOverloaded lifts
 // maxFramesPerInterval, because throughput then matters more than latency.
-func (c *Client) SetReplyLatency(latency time.Duration, isOverloaded bool) {
-	c.flushers.load.replyLatency.Store(int64(latency))
-	c.flushers.load.isOverloaded.Store(isOverloaded)
+func (c *Client) FollowReplyLatency(getLatency func() (latency time.Duration, isOverloaded bool)) {
+	c.flushers.congestion.getLatency.Store(&getLatency)
 }
 
-// loadReport holds the arguments of Client.SetReplyLatency.
-type loadReport struct {
-	replyLatency atomic.Int64
-	isOverloaded atomic.Bool
+// congestionSource holds the argument of Client.FollowReplyLatency.
+type congestionSource struct {
+	getLatency atomic.Pointer[func() (time.Duration, bool)]
+}
+
+// getReplyLatency accepts a nil s.
+func (s *congestionSource) getReplyLatency() (latency time.Duration, isOverloaded bool) {
+	if s == nil || s.getLatency.Load() == nil {
+		return 0, false
+	}
+	return (*s.getLatency.Load())()
 }
 
 // computeCongestionInterval returns the sweep interval for frameCount frames to peerCount peers

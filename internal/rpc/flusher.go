@@ -101,7 +101,8 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 		links, f.scheduled = f.scheduled, links[:0]
 		f.mutex.Unlock()
 		for _, l := range links {
-			f.pacer.recordWrite(l, l.flushScheduled())
+			frameCount, callCount := l.flushScheduled()
+			f.pacer.recordWrite(l, frameCount, callCount)
 		}
 		clear(links)
 	}
@@ -109,8 +110,8 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 
 // flusherPool starts flushers on demand, at most one per two processors.
 type flusherPool struct {
-	stop <-chan struct{}
-	load loadReport
+	stop       <-chan struct{}
+	congestion congestionSource
 
 	mutex    sync.Mutex
 	flushers []*flusher
@@ -128,7 +129,7 @@ func (p *flusherPool) assignFlusher(lane Lane) *flusher {
 	}
 	if f == nil || f.pacer.peerCount.Load() >= linksPerFlusher && len(p.flushers) < runtime.GOMAXPROCS(0)/2 {
 		f = &flusher{wakeup: make(chan struct{}, 1)}
-		f.pacer.load = &p.load
+		f.pacer.congestion = &p.congestion
 		p.flushers = append(p.flushers, f)
 		go f.runSweeps(p.stop)
 	}
@@ -146,7 +147,7 @@ func (p *flusherPool) closeStagingQueues() {
 	}
 }
 
-// countLink counts the open links that the flusher sweeps.
+// countLink counts the peers whose links the flusher sweeps, each by its link of LaneInteractive.
 func (f *flusher) countLink(lane Lane, delta int64) {
 	if lane == LaneInteractive {
 		f.pacer.peerCount.Add(delta)

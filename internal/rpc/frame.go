@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"time"
+	"unsafe"
 
 	"ecstore/internal/base/buffer"
 )
@@ -47,10 +48,11 @@ const dialedChannel channelID = 0
 const channelShift = 48
 
 // The 4 bits below the channelID are the milliseconds for which the reply to a
-// change may wait to share a write.
+// change may wait to share a write. From wire version 4 on, a reply has the server's utilization there, in sixteenths.
 const (
 	replyDelayShift = channelShift - 4
-	maxReplyDelay   = 15 * time.Millisecond
+	replyDelayMask  = 0xf
+	maxReplyDelay   = replyDelayMask * time.Millisecond
 )
 
 func encodeReplyDelay(delay time.Duration) uint64 {
@@ -58,7 +60,15 @@ func encodeReplyDelay(delay time.Duration) uint64 {
 }
 
 func decodeReplyDelay(callID uint64) time.Duration {
-	return time.Duration(callID>>replyDelayShift&0xf) * time.Millisecond
+	return time.Duration(callID>>replyDelayShift&replyDelayMask) * time.Millisecond
+}
+
+func replaceReplyDelay(callID uint64, utilization float64) uint64 {
+	return callID&^(replyDelayMask<<replyDelayShift) | uint64(min(int(utilization*(replyDelayMask+1)), replyDelayMask))<<replyDelayShift
+}
+
+func decodeUtilization(callID uint64) float64 {
+	return float64(callID>>replyDelayShift&replyDelayMask) / (replyDelayMask + 1)
 }
 
 func getChannelID(callID uint64) channelID { return channelID(callID >> channelShift) }
@@ -96,13 +106,24 @@ func appendDraft(destination []byte, encoder Encoder) ([]byte, error) {
 	return destination, nil
 }
 
+// appendPooledDraft is appendDraft for a pooled buffer, which it recycles if the result is another.
+func appendPooledDraft(destination []byte, encoder Encoder) ([]byte, error) {
+	data, err := appendDraft(destination, encoder)
+	if unsafe.SliceData(data) != unsafe.SliceData(destination) {
+		buffer.Put(destination)
+	}
+	return data, err
+}
+
+// frameList holds consecutive frames without a checksum in a pooled buffer. The last starts at lastOffset.
+type frameList struct {
+	data              []byte
+	lastOffset, count int
+}
+
 // encodeDraft runs encoder, which may be nil, in a pooled buffer of at least capacity bytes.
 func encodeDraft(encoder Encoder, capacity int) (pendingFrame, error) {
-	initial := buffer.Get(capacity)
-	data, err := appendDraft(initial[:0], encoder)
-	if &data[0] != &initial[0] {
-		buffer.Put(initial)
-	}
+	data, err := appendPooledDraft(buffer.Get(capacity)[:0], encoder)
 	if len(data) < minAttachSize || err != nil {
 		return pendingFrame{data: data}, err
 	}

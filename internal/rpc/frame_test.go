@@ -50,7 +50,7 @@ func TestFrameMustEndInsideItsGroup(t *testing.T) {
 	for _, payloadSize := range []byte{1, headerSize + 1} {
 		group[headerSize+sizeOffset] = payloadSize
 		finishGroup(group, 2*headerSize)
-		_, err := reencodeStream(t, bytes.Repeat(group, 2), readBufferSize)
+		_, err := reencodeStream(t, bytes.Repeat(group, 2), defaultReadSize)
 		require.ErrorIs(t, err, ErrProtocol, "payload_size=%d", payloadSize)
 	}
 }
@@ -61,7 +61,7 @@ func TestGroupsSurviveAnySplitOfTheStream(t *testing.T) {
 	for index, payload := range payloads {
 		expected = append(expected, encodeTestFrame(t, kindReply, uint64(index), payload)...)
 	}
-	for _, readSize := range []int{1, headerSize + 1, 5000, readBufferSize} {
+	for _, readSize := range []int{1, headerSize + 1, 5000, defaultReadSize} {
 		actual, err := reencodeStream(t, bytes.Repeat(encodeTestGroup(t, payloads...), 3), readSize)
 		require.ErrorIs(t, err, io.EOF)
 		require.Equal(t, bytes.Repeat(expected, 3), actual, "read_size=%d", readSize)
@@ -93,10 +93,10 @@ func FuzzFrameReader(f *testing.F) {
 	valid := encodeTestFrame(f, kindRequest, 1, []byte("request"))
 	f.Add(valid, uint32(0), uint16(0))
 	f.Add(encodeTestGroup(f, valid, nil, valid), uint32(0), uint16(7))
-	f.Add(valid[:headerSize+1], uint32(readBufferSize-headerSize), uint16(4000))
-	f.Add(bytes.Repeat([]byte{0xff}, 40), uint32(3*readBufferSize), uint16(65535))
+	f.Add(valid[:headerSize+1], uint32(defaultReadSize-headerSize), uint16(4000))
+	f.Add(bytes.Repeat([]byte{0xff}, 40), uint32(3*defaultReadSize), uint16(65535))
 	f.Fuzz(func(t *testing.T, suffix []byte, payloadSize uint32, readSize uint16) {
-		payload := bytes.Repeat([]byte{0xa5}, int(payloadSize%(4*readBufferSize)))
+		payload := bytes.Repeat([]byte{0xa5}, int(payloadSize%(4*defaultReadSize)))
 		prefix := bytes.Repeat(encodeTestFrame(t, kindReply, uint64(payloadSize), payload), 2)
 		stream := append(bytes.Clone(prefix), suffix...)
 		reencoded, err := reencodeStream(t, stream, 1+int(readSize)+len(payload)/64)

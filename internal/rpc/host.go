@@ -101,7 +101,8 @@ func (h *Host) openChannel(connection *serverConnection, id channelID) *serverCh
 	if server == nil || connection.version < server.config.MinVersion {
 		return nil
 	}
-	channel := &serverChannel{id: id, connection: connection, server: server, handler: server.handler}
+	channel := &serverChannel{id: id, connection: connection, server: server}
+	channel.setHandler(server.handler)
 	channel.blocker.initializeBlocker(&connection.link, server.config.Faults, connection.clientName)
 	server.channels[channel] = struct{}{}
 	return channel

@@ -39,6 +39,9 @@ type link struct {
 	endLifetime context.CancelCauseFunc
 	// draftCapacity tracks the largest frame of unknown size, so that encoders rarely reallocate.
 	draftCapacity atomic.Int32
+	// lastReplyID has the utilization bits of a recent reply, on a client. windowStartTime belongs to the pacer of flusher.
+	lastReplyID     atomic.Uint64
+	windowStartTime time.Duration
 	// The padding separates the fields above, which rarely change, from those that every frame changes.
 	_ [prefetch.LineBytes]byte
 
@@ -63,7 +66,9 @@ type link struct {
 	// queuedSize is the length of batch, queue and tail. It may be read without mutex.
 	queuedSize atomic.Int64
 	frameCount int32
-	isClosed   bool
+	// callCount counts the requests for a sweep since the last.
+	callCount int32
+	isClosed  bool
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
@@ -110,31 +115,53 @@ func (l *link) encodeDraft(encoder Encoder, expectedSize int) (pendingFrame, err
 	return draft, err
 }
 
+// isAttachable reports whether data is queued without a copy. The capacity condition keeps memory proportional to queuedSize.
+func isAttachable(data []byte) bool { return len(data) >= minAttachSize && 4*len(data) >= cap(data) }
+
 // enqueueLocked queues draft as a frame, and takes ownership of it unless it is borrowed.
 func (l *link) enqueueLocked(draft pendingFrame, kind frameKind, callID uint64) {
-	size := len(draft.data)
-	// The capacity condition keeps memory proportional to queuedSize.
-	if !draft.isBorrowed && size >= minAttachSize && 4*size >= cap(draft.data) {
+	if !draft.isBorrowed && isAttachable(draft.data) {
 		l.attachChunkLocked(draft.finishFrame(kind, callID))
 		return
 	}
 	if l.isClosed {
 		return
 	}
+	l.appendFramesLocked(frameList{draft.data, 0, 1})
+	writeHeader(l.tail[l.lastOffset:], kind, callID)
+	if !draft.isBorrowed {
+		buffer.Put(draft.data)
+	}
+}
+
+// enqueueFramesAndLock takes ownership of frames, which may be empty, and returns with the mutex held.
+func (l *link) enqueueFramesAndLock(frames frameList) {
+	if isAttachable(frames.data) {
+		finishGroup(frames.data, frames.lastOffset)
+		l.mutex.Lock()
+		l.attachChunkLocked(frames.data)
+		return
+	}
+	l.mutex.Lock()
+	if frames.count > 0 && !l.isClosed {
+		l.appendFramesLocked(frames)
+	}
+	buffer.Put(frames.data)
+}
+
+// appendFramesLocked copies frames to the tail of an open link.
+func (l *link) appendFramesLocked(frames frameList) {
+	size := len(frames.data)
 	l.queuedSize.Add(int64(size))
-	l.frameCount++
+	l.frameCount += int32(frames.count)
 	if l.tail == nil {
 		l.tail = buffer.Get(max(firstChunkSize, size))[:0]
 	} else if cap(l.tail)-len(l.tail) < size {
 		l.sealTailLocked()
 		l.tail = buffer.Get(max(nextChunkSize, size))[:0]
 	}
-	l.lastOffset, l.tail = len(l.tail), append(l.tail, draft.data...)
+	l.lastOffset, l.tail = len(l.tail)+frames.lastOffset, append(l.tail, frames.data...)
 	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(l.tail)))+uintptr(len(l.tail)), uintptr(min(tailPrefetchSize, cap(l.tail)-len(l.tail))))
-	writeHeader(l.tail[l.lastOffset:], kind, callID)
-	if !draft.isBorrowed {
-		buffer.Put(draft.data)
-	}
 }
 
 // attachChunkLocked takes ownership of chunk, a pooled buffer of complete groups.
@@ -161,12 +188,12 @@ func (l *link) discardFramesLocked() { l.queue, l.tail, l.frameCount = nil, nil,
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
-	if l.lane != LaneInteractive || l.flusher == nil {
+	if !l.lane.isBatched() || l.flusher == nil {
 		l.startWriterAndUnlock()
 		return
 	}
 	wasScheduled := l.isScheduled
-	l.isScheduled = true
+	l.isScheduled, l.callCount = true, l.callCount+1
 	l.mutex.Unlock()
 	if !wasScheduled {
 		l.flusher.scheduleLink(l)
@@ -186,17 +213,17 @@ func (l *link) deferFlushAndUnlock(delay time.Duration) {
 	l.mutex.Unlock()
 }
 
-// flushScheduled is the flusher's entry point. It returns the number of frames flushed.
-func (l *link) flushScheduled() (frameCount int) {
+// flushScheduled is the flusher's entry point. It returns the counts of the frames flushed, as in traffic.
+func (l *link) flushScheduled() (frameCount, callCount int) {
 	l.mutex.Lock()
 	l.isScheduled = false
-	frameCount = int(l.frameCount)
+	frameCount, callCount, l.callCount = int(l.frameCount), int(l.callCount), 0
 	if l.queuedSize.Load() > maxSweepSize {
 		l.startWriterAndUnlock()
 	} else {
 		l.flushAndUnlock()
 	}
-	return frameCount
+	return frameCount, callCount
 }
 
 // flushAndUnlock writes the queue on the calling goroutine without blocking.

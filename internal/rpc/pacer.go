@@ -9,26 +9,37 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/prefetch"
 )
 
 const (
-	// pacingWindow is the period over which the frame rate is measured.
+	// pacingWindow is the period over which the traffic is measured.
 	pacingWindow = 10 * time.Millisecond
-	// The sweep interval grows by intervalPerFrame for each frame that the
-	// average active link sends per pacingWindow: 300 µs at 10,000 frames/s.
-	intervalPerFrame = 3 * time.Microsecond
+	// halfLoadInterval is the sweep interval while half of the processor time is in use.
+	halfLoadInterval = 400 * time.Microsecond
 	minSweepInterval = 150 * time.Microsecond
-	maxSweepInterval = 1500 * time.Microsecond
-	// minFramesPerWrite exempts sequential callers at any rate. They send
+	maxSweepInterval = 3 * time.Millisecond
+	// The interval is at most intervalPerCall for each call of the average active link in a pacingWindow: 1.5 ms at
+	// 10,000 calls/s. A wait would save nothing on a quiet link, whatever keeps the processors busy.
+	intervalPerCall = 15 * time.Microsecond
+	// minCallsPerWrite exempts sequential callers at any rate. They send
 	// nothing while they wait, so a delay would not enlarge their batches.
-	minFramesPerWrite = 1.25
+	minCallsPerWrite = 1.25
 )
 
-// pacer sets a minimum interval between the sweeps of a busy flusher. A write
-// costs both sides a thread wake-up whatever its size, so under load a short
-// delay saves much CPU. At low load the interval is 0. Only the flusher's
-// goroutine uses a pacer. journal/rpc-batching.md has the measurements.
+// traffic describes the writes of a flusher.
+type traffic struct {
+	linkCount, writeCount, frameCount int
+	// callCount counts the frames that asked for a prompt write, unlike a notification.
+	callCount int
+	// peerUtilizationSum adds up, for each write, the utilization that its peer has last reported.
+	peerUtilizationSum float64
+}
+
+// pacer sets a minimum interval between the sweeps of a flusher. A write costs both sides a thread wake-up whatever its size,
+// so a short delay saves much processor time. The interval grows as that time gets short on either side, and is 0 at low load.
+// Only the flusher's goroutine uses a pacer. journal/batching-by-load.md has the measurements.
 type pacer struct {
 	// interval is a time.Duration, which senders read too.
 	interval      atomic.Int64
@@ -36,13 +47,11 @@ type pacer struct {
 	lastSweepTime time.Duration
 
 	windowStartTime time.Duration
-	activeLinks     map[*link]struct{}
-	frameCount      int
-	writeCount      int
+	window          traffic
 
-	// load is nil unless the flusher belongs to a pool, which also counts its peers.
-	load      *loadReport
-	peerCount atomic.Int64
+	// congestion is nil unless the flusher belongs to a pool, which also counts its peers.
+	congestion *congestionSource
+	peerCount  atomic.Int64
 
 	// timer is a timerfd, because Go timers have a resolution of 1 ms when
 	// the process has no runnable goroutine.
@@ -66,16 +75,16 @@ func (p *pacer) waitForSweep() {
 	p.lastSweepTime = now
 }
 
-func (p *pacer) recordWrite(l *link, frameCount int) {
+func (p *pacer) recordWrite(l *link, frameCount, callCount int) {
 	if frameCount == 0 {
 		return
 	}
-	if p.activeLinks == nil {
-		p.activeLinks = map[*link]struct{}{}
+	w := &p.window
+	if l.windowStartTime != p.windowStartTime {
+		l.windowStartTime, w.linkCount = p.windowStartTime, w.linkCount+1
 	}
-	p.activeLinks[l] = struct{}{}
-	p.frameCount += frameCount
-	p.writeCount++
+	w.writeCount, w.frameCount, w.callCount = w.writeCount+1, w.frameCount+frameCount, w.callCount+callCount
+	w.peerUtilizationSum += decodeUtilization(l.lastReplyID.Load())
 }
 
 func (p *pacer) updateInterval(now time.Duration) {
@@ -83,26 +92,25 @@ func (p *pacer) updateInterval(now time.Duration) {
 	if elapsed < pacingWindow {
 		return
 	}
-	interval := computeSweepInterval(elapsed, len(p.activeLinks), p.frameCount, p.writeCount)
-	if p.load != nil {
-		latency := time.Duration(p.load.replyLatency.Load())
-		interval = max(interval, computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.frameCount, p.load.isOverloaded.Load()))
-	}
+	latency, isOverloaded := p.congestion.getReplyLatency()
+	interval := max(p.window.computeSweepInterval(elapsed, cpuload.GetUtilization()),
+		computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.window.frameCount, isOverloaded))
 	p.interval.Store(int64(interval))
-	p.windowStartTime, p.frameCount, p.writeCount = now, 0, 0
-	clear(p.activeLinks)
+	p.windowStartTime, p.window = now, traffic{}
 }
 
-func computeSweepInterval(elapsed time.Duration, linkCount, frameCount, writeCount int) time.Duration {
-	if float64(frameCount) <= minFramesPerWrite*float64(writeCount) {
+// computeSweepInterval takes the duration of t, and the utilization of this process.
+func (t *traffic) computeSweepInterval(elapsed time.Duration, utilization float64) time.Duration {
+	if float64(t.callCount) <= minCallsPerWrite*float64(t.writeCount) {
 		return 0
 	}
-	framesPerLink := float64(frameCount) / float64(linkCount) * float64(pacingWindow) / float64(elapsed)
-	interval := time.Duration(framesPerLink * float64(intervalPerFrame))
+	callsPerLink := float64(t.callCount) / float64(t.linkCount) * float64(pacingWindow) / float64(elapsed)
+	limit := min(time.Duration(callsPerLink*float64(intervalPerCall)), maxSweepInterval)
+	interval := cpuload.ScaleInterval(max(utilization, t.peerUtilizationSum/float64(t.writeCount)), halfLoadInterval, limit)
 	if interval < minSweepInterval {
 		return 0
 	}
-	return min(interval, maxSweepInterval)
+	return interval
 }
 
 // sleepFor returns early on any error, which costs only batching.

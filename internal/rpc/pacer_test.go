@@ -7,21 +7,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSweepIntervalFollowsLoad(t *testing.T) {
+func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
+	busy := traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 500}
+	busyPeers := busy
+	busyPeers.peerUtilizationSum = 0.75 * float64(busy.writeCount)
 	for name, test := range map[string]struct {
-		elapsed                           time.Duration
-		linkCount, frameCount, writeCount int
-		expected                          time.Duration
+		elapsed     time.Duration
+		traffic     traffic
+		utilization float64
+		expected    time.Duration
 	}{
-		"idle":               {time.Second, 0, 0, 0, 0},
-		"low rate":           {pacingWindow, 14, 14 * 40, 14 * 20, 0},
-		"sequential caller":  {pacingWindow, 14, 14 * 300, 14 * 300, 0},
-		"many peers":         {pacingWindow, 600, 14 * 460, 14 * 300, 0},
-		"burst then silence": {time.Second, 14, 14 * 460, 14 * 20, 0},
-		"medium rate":        {pacingWindow, 14, 14 * 200, 14 * 50, 600 * time.Microsecond},
-		"peak rate":          {pacingWindow, 14, 14 * 5000, 14 * 20, maxSweepInterval},
+		"no traffic":         {time.Second, traffic{}, 1, 0},
+		"idle processors":    {pacingWindow, busy, 0.2, 0},
+		"half load":          {pacingWindow, busy, 0.5, halfLoadInterval},
+		"busy servers":       {pacingWindow, busyPeers, 0.2, 3 * halfLoadInterval},
+		"saturation":         {pacingWindow, busy, 1, maxSweepInterval},
+		"low rate":           {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 20}, 1, 20 * intervalPerCall},
+		"sequential caller":  {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 300, frameCount: 14 * 450, callCount: 14 * 300}, 1, 0},
+		"many peers":         {pacingWindow, traffic{linkCount: 600, writeCount: 14 * 200, callCount: 14 * 400}, 1, 0},
+		"burst then silence": {time.Second, busy, 1, 0},
 	} {
-		require.Equal(t, test.expected, computeSweepInterval(test.elapsed, test.linkCount, test.frameCount, test.writeCount), name)
+		require.Equal(t, test.expected, test.traffic.computeSweepInterval(test.elapsed, test.utilization), name)
+	}
+}
+
+func TestUtilizationReplacesOnlyTheReplyDelay(t *testing.T) {
+	callID := channelID(0xffff).tagCallID(1<<replyDelayShift - 1)
+	for utilization, expected := range map[float64]float64{0: 0, 0.78: 0.75, 1: 15.0 / 16} {
+		replyID := replaceReplyDelay(callID|encodeReplyDelay(5*time.Millisecond), utilization)
+		require.Equal(t, expected, decodeUtilization(replyID))
+		require.Equal(t, callID, replaceReplyDelay(replyID, 0))
 	}
 }
 

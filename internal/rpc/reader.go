@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	readBufferSize = 64 << 10
-	// maxPrefetchCount bounds the frames whose memory is prefetched together.
-	maxPrefetchCount = 64
+	defaultReadSize = 64 << 10
+	// serverReadSize holds a whole sweep of a busy client, so that its reads are found before its changes are handled.
+	serverReadSize = 256 << 10
 )
 
 // frameReader splits a byte stream into frames. It holds a buffer only while
@@ -22,6 +22,8 @@ type frameReader struct {
 	nextGroupSize int
 	// verifiedSize is the remainder of the current group.
 	verifiedSize int
+	// readSize may raise the length of a read above defaultReadSize.
+	readSize int
 }
 
 // takeFrame returns the next buffered frame, whose payload is valid until the
@@ -47,7 +49,7 @@ func (r *frameReader) takeFrame() (next frame, ok bool, err error) {
 func (r *frameReader) fillBuffer(read func([]byte) (int, error)) error {
 	// A read for a large frame stops after the following header. The next
 	// payload is then read directly into a buffer that fits it, with no copy.
-	limit := max(readBufferSize, r.nextGroupSize+headerSize)
+	limit := max(defaultReadSize, r.readSize, r.nextGroupSize+headerSize)
 	unconsumed := r.data[r.offset:]
 	if cap(r.data) < limit {
 		grown := append(buffer.Get(limit)[:0], unconsumed...)

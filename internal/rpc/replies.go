@@ -2,6 +2,9 @@ package rpc
 
 import "fmt"
 
+// maxPrefetchCount bounds the replies whose memory is prefetched together.
+const maxPrefetchCount = 64
+
 // replyErrors maps the kinds of frame that answer a call to its error.
 var replyErrors = [...]error{
 	kindReply:          nil,
@@ -63,6 +66,9 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 			replies[index].call, hasReceived = c.calls.takeCall(replies[index].callID), true
 		}
 	}
+	if len(replies) > 0 && c.reportsUtilization {
+		c.recordUtilization(replies[len(replies)-1].callID)
+	}
 	if hasReceived {
 		c.lastUseTick = c.tick
 		c.restartSilenceLocked(now)
@@ -71,6 +77,13 @@ func (c *clientConnection) takeCalls(replies []receivedReply) {
 		if depthChange := c.load.recordReplies(len(replies), c.config.MaxReplyRate, now); depthChange != 0 {
 			c.restripeLocked(depthChange)
 		}
+	}
+}
+
+// recordUtilization writes only on a change, so that the cache line stays shared.
+func (c *clientConnection) recordUtilization(replyID uint64) {
+	if decodeUtilization(replyID) != decodeUtilization(c.lastReplyID.Load()) {
+		c.lastReplyID.Store(replyID)
 	}
 }
 

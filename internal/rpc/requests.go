@@ -1,73 +1,60 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 )
 
 const (
+	// MaxBatchLength limits the requests of one HandleBatch call.
+	MaxBatchLength = 64
 	// readPauseSize is the size of unsent replies at which a connection stops
 	// handling requests, which passes back-pressure to a client that reads slowly.
 	readPauseSize = 4 << 20
-	// maxReplyHoldTime limits how long the reader accumulates inline replies. It is checked between
-	// Handle calls: on LaneInteractive, once per requestsPerClockRead.
-	maxReplyHoldTime     = time.Millisecond
-	requestsPerClockRead = 16
-	// blockedHandlerFlushDelay is the same limit while a Handle call blocks. It
-	// needs a timer, which wakes a thread at this period on a busy server.
-	blockedHandlerFlushDelay = 10 * time.Millisecond
+	// maxReplyHoldTime limits how long the reader accumulates replies. It is checked between batches.
+	maxReplyHoldTime = time.Millisecond
 )
 
-// receivedRequest is a verified request or notification.
-type receivedRequest struct {
-	call    Call
-	payload []byte
-}
-
 func (c *serverConnection) receiveRequests() error {
-	for {
-		if err := c.socket.WaitAndRead(); err != nil {
-			return err
-		}
-		c.holdStartTime = readClock()
-		if err := c.handleBufferedRequests(); err != nil {
-			return err
-		}
-		if c.queuedSize.Load() > 0 {
-			c.mutex.Lock()
-			c.flushAndUnlock()
-		}
+	c.replies.isOfReader = true
+	if c.lane == LaneInteractive {
+		c.socket.reader.readSize = serverReadSize
 	}
-}
-
-func (c *serverConnection) handleBufferedRequests() error {
 	for {
+		if err := c.readRequests(); err != nil {
+			return err
+		}
 		frameErr := c.takeRequests()
-		isFull := len(c.requests) == maxPrefetchCount
-		c.prefetchRequests()
-		for index, request := range c.requests {
-			if err := c.limitHeldReplies(c.lane != LaneInteractive || index%requestsPerClockRead == 0); err != nil {
-				return err
-			}
-			if hasMore := isFull || index+1 < len(c.requests); hasMore != c.hasMoreRequests.Load() {
-				c.hasMoreRequests.Store(hasMore)
-			}
-			if channel := request.call.channel; !channel.handleRequest(request.call.id, request.payload) {
-				c.announceClosedChannel(channel.id)
-			}
+		urgent, deferred := c.separateRequests()
+		err := c.handleRequests(urgent)
+		if err == nil {
+			err = c.handleDeferredRequests(deferred)
 		}
 		clear(c.requests)
-		c.requests = c.requests[:0]
-		if frameErr != nil || !isFull {
-			return frameErr
+		clear(deferred)
+		if err != nil || frameErr != nil {
+			return cmp.Or(err, frameErr)
 		}
 	}
 }
 
-// takeRequests appends up to maxPrefetchCount buffered frames to c.requests. Those before an error are valid.
+// readRequests waits for input only while the backlog is empty, and reads none while that is full.
+func (c *serverConnection) readRequests() error {
+	switch {
+	case len(c.backlog.requests) == 0:
+		return c.socket.WaitAndRead()
+	case c.backlog.size < maxBacklogSize:
+		return c.socket.readWithoutWaiting()
+	}
+	return nil
+}
+
+// takeRequests replaces c.requests with the buffered frames. Those before an error are valid.
 func (c *serverConnection) takeRequests() error {
-	for len(c.requests) < maxPrefetchCount {
+	c.requests = c.requests[:0]
+	for {
 		request, ok, err := c.socket.reader.takeFrame()
 		if !ok {
 			return err
@@ -80,36 +67,62 @@ func (c *serverConnection) takeRequests() error {
 			return fmt.Errorf("%w: client sent frame kind=%d call_id=%d", ErrProtocol, request.kind, request.callID)
 		}
 		if channel := c.findChannel(request.callID); channel != nil {
-			c.requests = append(c.requests, receivedRequest{Call{channel, callID}, request.payload})
+			c.requests = append(c.requests, Request{Call{channel, callID}, request.payload})
 		} else {
 			c.announceClosedChannel(c.resolveChannelID(request.callID))
 		}
 	}
+}
+
+// handleRequests passes requests to their Servers in batches, and sends the replies.
+func (c *serverConnection) handleRequests(requests []Request) error {
+	if len(requests) == 0 {
+		return nil
+	}
+	c.holdStartTime = 0
+	for _, request := range requests {
+		channel := request.Call.channel
+		channel.batch = append(channel.batch, request)
+		if len(channel.batch) == channel.maxBatchLength {
+			if err := c.handleBatch(channel); err != nil {
+				return err
+			}
+		}
+	}
+	for _, request := range requests {
+		if channel := request.Call.channel; len(channel.batch) > 0 {
+			if err := c.handleBatch(channel); err != nil {
+				return err
+			}
+		}
+	}
+	c.replies.Flush()
 	return nil
 }
 
-// prefetchRequests passes the payloads of c.requests to the Prefetcher of their channel, in one call per channel.
-func (c *serverConnection) prefetchRequests() {
-	if len(c.requests) < 2 {
-		return
+func (c *serverConnection) handleBatch(channel *serverChannel) error {
+	if err := c.limitHeldReplies(); err != nil {
+		return err
 	}
-	for _, request := range c.requests {
-		request.call.channel.nextPayloads = append(request.call.channel.nextPayloads, request.payload)
+	if !channel.handleBatch(&c.replies) {
+		c.announceClosedChannel(channel.id)
 	}
-	for _, request := range c.requests {
-		if channel := request.call.channel; len(channel.nextPayloads) > 0 {
-			channel.prefetchPayloads()
-		}
-	}
+	return nil
 }
 
-// limitHeldReplies flushes the queued replies if they are large or, with checksAge, old. It waits while too many are unsent.
-func (c *serverConnection) limitHeldReplies(checksAge bool) error {
-	queuedSize := c.queuedSize.Load()
-	if queuedSize == 0 || queuedSize < maxSweepSize && (!checksAge || readClock()-c.holdStartTime < maxReplyHoldTime) {
+// limitHeldReplies precedes each batch. It flushes the replies that must not wait for it, and waits while too many are unsent.
+func (c *serverConnection) limitHeldReplies() error {
+	if len(c.replies.lists) > 0 {
+		now := readClock()
+		c.holdStartTime = cmp.Or(c.holdStartTime, now)
+		if c.lane != LaneInteractive || now-c.holdStartTime >= maxReplyHoldTime {
+			c.holdStartTime = 0
+			c.replies.Flush()
+		}
+	}
+	if c.queuedSize.Load() < readPauseSize {
 		return nil
 	}
-	c.holdStartTime = readClock()
 	c.mutex.Lock()
 	c.flushAndUnlock()
 	c.mutex.Lock()

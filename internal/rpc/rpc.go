@@ -3,8 +3,8 @@
 // docs/formats/wire.md specifies the protocol.
 //
 // Messages to one peer on one lane are handled in the order in which they were
-// accepted, while the peer uses one connection. Nothing is retransmitted: a
-// call that fails after it was accepted may or may not have been executed.
+// accepted, while the peer uses one connection, except as ServerConfig.IsDeferrable permits. Nothing is
+// retransmitted: a call that fails after it was accepted may or may not have been executed.
 package rpc
 
 import (
@@ -20,7 +20,7 @@ const MaxMessageSize = 8 << 20
 // repair traffic never queues ahead of small requests.
 type Lane uint8
 
-// The lanes. Only LaneInteractive is tuned for small messages.
+// The lanes. Only LaneInteractive and LaneChange are tuned for small messages.
 const (
 	LaneInteractive Lane = iota
 	LaneBulk
@@ -44,6 +44,9 @@ func (l Lane) getWireLane() Lane {
 	}
 	return l
 }
+
+// isBatched reports whether a flusher writes the frames of the lane in sweeps.
+func (l Lane) isBatched() bool { return l == LaneInteractive || l == LaneChange }
 
 // String returns the name of the lane.
 func (l Lane) String() string {
@@ -88,11 +91,17 @@ type Handler interface {
 	Handle(call Call, payload []byte)
 }
 
-// Prefetcher is an optional interface of a Handler.
-type Prefetcher interface {
-	// Prefetch gets the payloads of the next Handle calls. It must not block, retain payloads,
-	// or have any effect other than on processor caches.
-	Prefetch(payloads [][]byte)
+// Request is a received message.
+type Request struct {
+	Call    Call
+	Payload []byte
+}
+
+// BatchHandler is an optional interface of a Handler, whose Handle the transport then never calls.
+type BatchHandler interface {
+	// HandleBatch is Handle for up to MaxBatchLength requests. It must not retain its arguments. Replies are cheapest
+	// through replies, which the transport flushes later, so a call that is going to block should flush them first.
+	HandleBatch(requests []Request, replies *ReplyBatch)
 }
 
 // HandlerFunc adapts a function to Handler.

@@ -204,8 +204,6 @@ func TestBatchedReplyToAPacingClientWaitsForAnotherWrite(t *testing.T) {
 	calls := make(chan Call, 1)
 	address := startServer(t, ServerConfig{}, HandlerFunc(func(call Call, _ []byte) {
 		calls <- call
-		// The reader flushes all queued replies when Handle returns.
-		<-t.Context().Done()
 	}))
 	tcp, callID := dialAuthenticated(t, address), encodeReplyDelay(maxReplyDelay)|1
 	_, err := tcp.Write(encodeTestFrame(t, kindRequest, callID, nil))
@@ -214,7 +212,7 @@ func TestBatchedReplyToAPacingClientWaitsForAnotherWrite(t *testing.T) {
 	call, start := awaitValue(t, calls), time.Now()
 	batch.AddReply(call, Bytes("committed"))
 	batch.Flush()
-	expected := encodeTestFrame(t, kindReply, callID, []byte("committed"))
+	expected := encodeTestFrame(t, kindReply, replaceReplyDelay(callID, 0), []byte("committed"))
 	actual := make([]byte, len(expected))
 	_, err = io.ReadFull(tcp, actual)
 	require.NoError(t, err)

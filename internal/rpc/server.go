@@ -55,6 +55,9 @@ type ServerConfig struct {
 	// and TLS costs CPU (journal/rpc-batching.md). Enable it to test or measure
 	// the production path on one host.
 	RequireTLS bool
+	// IsDeferrable, unless it is nil, selects the messages on LaneInteractive that later ones of another kind may overtake
+	// when many have arrived. It must be the same for all Servers of a Host.
+	IsDeferrable func(payload []byte) bool
 	// MaxQueuedBytes limits the unsent replies per connection. Further replies
 	// are discarded and their calls fail with ErrQueueFull. Default: 128 MiB.
 	MaxQueuedBytes int

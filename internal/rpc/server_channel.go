@@ -18,8 +18,11 @@ type serverChannel struct {
 	// mutex is held during each call of handler, which is nil once the Server is closed.
 	mutex   sync.Mutex
 	handler Handler
-	// nextPayloads is the argument of Prefetch. It belongs to the reader goroutine.
-	nextPayloads [][]byte
+	// batchHandler is handler, if that implements it.
+	batchHandler BatchHandler
+	// batch belongs to the reader goroutine, which handles it at maxBatchLength requests.
+	batch          []Request
+	maxBatchLength int
 }
 
 // channelEntry repeats the id of channel, so that a search loads no other channel.
@@ -59,35 +62,39 @@ func (c *serverConnection) announceClosedChannel(id channelID) {
 
 func (e channelEntry) isClosed() bool { return e.channel.server.lifetime.Err() != nil }
 
-// prefetchPayloads consumes nextPayloads.
-func (c *serverChannel) prefetchPayloads() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if prefetcher, isPrefetcher := c.handler.(Prefetcher); isPrefetcher {
-		prefetcher.Prefetch(c.nextPayloads)
+func (c *serverChannel) setHandler(handler Handler) {
+	c.handler, c.maxBatchLength = handler, 1
+	c.batchHandler, _ = handler.(BatchHandler)
+	// The replies on the other lanes can be large, so back-pressure applies after each request.
+	if c.batchHandler != nil && c.connection.lane == LaneInteractive {
+		c.maxBatchLength = MaxBatchLength
 	}
-	clear(c.nextPayloads)
-	c.nextPayloads = c.nextPayloads[:0]
 }
 
-// handleRequest reports false if the Server is closed. callID is 0 for a notification.
-func (c *serverChannel) handleRequest(callID uint64, payload []byte) bool {
+// handleBatch consumes c.batch. It reports false if the Server is closed.
+func (c *serverChannel) handleBatch(replies *ReplyBatch) (isOpen bool) {
+	requests := c.batch
+	c.batch = c.batch[:0]
+	defer clear(requests)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.handler != nil && !c.blocker.shouldDropInbound() {
-		if c.connection.version < format.Latest {
-			c.server.oldClient.Store(&c.connection.clientName)
-		}
-		c.connection.handledCallID.Store(callID)
-		c.handler.Handle(Call{c, callID}, payload)
-		c.connection.handledCallID.Store(0)
+	if c.handler == nil || c.blocker.shouldDropInbound() {
+		return c.handler != nil
 	}
-	return c.handler != nil
+	if c.connection.version < format.Latest {
+		c.server.oldClient.Store(&c.connection.clientName)
+	}
+	if c.batchHandler != nil {
+		c.batchHandler.HandleBatch(requests, replies)
+	} else {
+		c.handler.Handle(requests[0].Call, requests[0].Payload)
+	}
+	return true
 }
 
 // detachHandler waits for a running call of the handler, and prevents later ones.
 func (c *serverChannel) detachHandler() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.handler = nil
+	c.handler, c.batchHandler = nil, nil
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -24,6 +25,8 @@ type socket struct {
 	faults *fault.Injector
 	// limitedReadCount is the bytes of the current WaitAndRead, while faults limits the link.
 	limitedReadCount int
+	// skipsWait is set during readWithoutWaiting.
+	skipsWait bool
 }
 
 func newSocket(tcp net.Conn) (s *socket, err error) {
@@ -58,11 +61,24 @@ func (s *socket) finishHandshake() error {
 }
 
 // fillReader is what WaitAndRead runs.
-func (s *socket) fillReader() error {
+func (s *socket) fillReader() (err error) {
 	if s.tls != nil {
-		return s.reader.fillBuffer(s.readRecords)
+		err = s.reader.fillBuffer(s.readRecords)
+	} else {
+		err = s.reader.fillBuffer(s.ReadAvailable)
 	}
-	return s.reader.fillBuffer(s.ReadAvailable)
+	if s.skipsWait && errors.Is(err, syscall.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
+// readWithoutWaiting is WaitAndRead that returns nil if no byte has arrived.
+func (s *socket) readWithoutWaiting() error {
+	s.skipsWait = true
+	err := s.WaitAndRead()
+	s.skipsWait = false
+	return err
 }
 
 // readRecords decrypts all available records. crypto/tls treats EAGAIN as

@@ -88,6 +88,6 @@ func (s *Server) executeHeld(id protocol.PartitionID) {
 	}
 	q.mutex.Unlock()
 	for i, call := range batch.calls {
-		_ = s.handleRequest(call, batch.payloads[i], false) // The payload has been decoded before.
+		_ = s.handleRequest(call, batch.payloads[i], false, nil) // The payload has been decoded before.
 	}
 }

@@ -137,11 +137,14 @@ func (s *Server) RegisterHandler(messageType wire.MessageType, handler rpc.Handl
 }
 
 // Handle implements rpc.Handler.
-func (s *Server) Handle(call rpc.Call, payload []byte) {
+func (s *Server) Handle(call rpc.Call, payload []byte) { s.handleMessage(call, payload, nil) }
+
+// handleMessage accepts a nil replies.
+func (s *Server) handleMessage(call rpc.Call, payload []byte, replies *rpc.ReplyBatch) {
 	var err error
 	switch messageType := wire.GetMessageType(payload); messageType {
 	case wire.MessageRequest:
-		err = s.handleRequest(call, payload, true)
+		err = s.handleRequest(call, payload, true, replies)
 	case wire.MessagePing:
 		call.Reply((*pingEncoder)(s))
 	case wire.MessageStreamWindow:

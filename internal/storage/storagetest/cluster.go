@@ -3,7 +3,6 @@
 package storagetest
 
 import (
-	"bytes"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -154,12 +153,13 @@ func (n *Node) GetPeer() *rpc.Peer {
 	return n.cluster.Client.GetPeer(uint32(n.ID), n.cluster.GetMap().GetNode(n.ID).Address)
 }
 
-// clearingHandler zeroes each payload when Handle returns, so that a server which retains a part of it fails every time.
+// clearingHandler zeroes each payload when HandleBatch returns, so that a server which retains a part of it fails every time.
 type clearingHandler struct{ *storage.Server }
 
-// Handle implements rpc.Handler.
-func (h clearingHandler) Handle(call rpc.Call, payload []byte) {
-	payload = bytes.Clone(payload)
-	h.Server.Handle(call, payload)
-	clear(payload)
+// HandleBatch implements rpc.BatchHandler.
+func (h clearingHandler) HandleBatch(requests []rpc.Request, replies *rpc.ReplyBatch) {
+	h.Server.HandleBatch(requests, replies)
+	for _, request := range requests {
+		clear(request.Payload)
+	}
 }
