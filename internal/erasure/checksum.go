@@ -20,9 +20,8 @@ func hashInteger(state uint32, value uint64, byteCount int) uint32 {
 	return state
 }
 
-func hashIdentity(seed uint64, partNumber uint32, stripeNumber uint64) uint32 {
-	state := hashInteger(^uint32(0), seed, 8)
-	return hashInteger(hashInteger(state, uint64(partNumber), 4), stripeNumber, 8)
+func hashPart(seed uint64, partNumber uint32) uint32 {
+	return hashInteger(hashInteger(^uint32(0), seed, 8), uint64(partNumber), 4)
 }
 
 // computeChecksum returns the CRC32C of seed, part number, stripe number, index and chunk.

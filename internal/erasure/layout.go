@@ -25,9 +25,10 @@ type Layout struct {
 	single protocol.PartRun
 }
 
-// Stripe is a range of an object that is encoded into one chunk of each fragment.
+// Stripe is one chunk of each fragment, which are encoded together.
 type Stripe struct {
-	// ObjectOffset and Length give the range of the object.
+	// ObjectOffset and Length give the range of the object that the stripe holds if it is a whole block. The stripes of a longer
+	// block hold the bytes of all their ranges, in the order of Span.DataChunks.
 	ObjectOffset int64
 	Length       int
 	// FragmentOffset is where the chunk starts in every fragment.
@@ -38,8 +39,9 @@ type Stripe struct {
 	runIndex  int
 	partIndex int64 // within the run
 	number    int64 // within the part
-	// identityState is the CRC32C register after the seed, the part number and the stripe number.
-	identityState uint32
+	hasBlocks bool
+	// partState is the CRC32C register after the seed and the part number, and identityState that after the stripe number too.
+	partState, identityState uint32
 }
 
 // GetStoredLength returns the length of one chunk with its checksum.
@@ -89,10 +91,16 @@ func (l *Layout) GetFragmentSize() (size int64) {
 // resolveStripe completes a stripe whose offsets and position are set.
 func (l *Layout) resolveStripe(stripe Stripe) Stripe {
 	run := l.getRun(stripe.runIndex)
-	stripe.Length = int(min(run.Size-stripe.number*MaxStripeLength, MaxStripeLength))
-	stripe.ChunkLength = int(divideRoundingUp(int64(stripe.Length), protocol.DataFragmentCount))
-	stripe.identityState = hashIdentity(l.seed, run.FirstNumber+uint32(stripe.partIndex), uint64(stripe.number))
+	stripe.hasBlocks, stripe.partState = run.HasBlocks(), hashPart(l.seed, run.FirstNumber+uint32(stripe.partIndex))
+	stripe.setLength(run.Size - stripe.number*MaxStripeLength)
 	return stripe
+}
+
+// setLength completes a stripe with which the last remainingLength bytes of its part begin.
+func (s *Stripe) setLength(remainingLength int64) {
+	s.Length = int(min(remainingLength, MaxStripeLength))
+	s.ChunkLength = int(divideRoundingUp(int64(s.Length), protocol.DataFragmentCount))
+	s.identityState = hashInteger(s.partState, uint64(s.number), 8)
 }
 
 // GetFirstStripe returns the stripe at fragment offset 0. Every layout has one.
@@ -116,14 +124,14 @@ func (l *Layout) GetNextStripe(stripe Stripe) (_ Stripe, exists bool) {
 	return l.resolveStripe(stripe), true
 }
 
-// FindStripe returns the stripe that contains the byte at offset, if the object has that byte.
+// FindStripe returns the stripe whose ObjectOffset and Length cover offset, if the object has that byte.
 func (l *Layout) FindStripe(offset int64) (_ Stripe, exists bool) {
 	return l.findStripe(offset, func(partSize int64) int64 { return partSize }, MaxStripeLength)
 }
 
 // FindStripeInFragment returns the stripe whose stored chunk contains the byte at fragmentOffset.
 func (l *Layout) FindStripeInFragment(fragmentOffset int64) (_ Stripe, exists bool) {
-	return l.findStripe(fragmentOffset, getPartFragmentSize, MaxChunkLength+ChecksumLength)
+	return l.findStripe(fragmentOffset, getPartFragmentSize, fullStoredLength)
 }
 
 // findStripe takes an offset in a byte string in which a full stripe has stripeLength.
@@ -138,7 +146,7 @@ func (l *Layout) findStripe(offset int64, getPartLength func(partSize int64) int
 			stripe.partIndex, stripe.number = offset/partLength, offset%partLength/stripeLength
 		}
 		stripe.ObjectOffset += stripe.partIndex*run.Size + stripe.number*MaxStripeLength
-		stripe.FragmentOffset += stripe.partIndex*getPartFragmentSize(run.Size) + stripe.number*(MaxChunkLength+ChecksumLength)
+		stripe.FragmentOffset += stripe.partIndex*getPartFragmentSize(run.Size) + stripe.number*fullStoredLength
 		if exists {
 			return l.resolveStripe(stripe), true
 		}

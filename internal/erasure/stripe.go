@@ -29,7 +29,7 @@ const (
 )
 
 // Encode appends the stripe's chunk and its checksum to each of the 14 fragments. data must be the
-// Length bytes of the stripe.
+// Length bytes of a stripe that is a whole block.
 func (s *Stripe) Encode(fragments *Chunks, data []byte) {
 	if len(data) != s.Length {
 		panic(fmt.Sprintf("erasure: data_length=%d differs from stripe_length=%d", len(data), s.Length))
@@ -43,7 +43,12 @@ func (s *Stripe) Encode(fragments *Chunks, data []byte) {
 		clear(stored[copied:s.ChunkLength])
 		data = data[copied:]
 	}
-	computeChunks(&chunks, s.ChunkLength, dataIndexes, parityIndexes)
+	s.encodeChunks(&chunks)
+}
+
+// encodeChunks computes the parity and all checksums of the stored chunks, which hold the padded data.
+func (s *Stripe) encodeChunks(chunks *Chunks) {
+	computeChunks(chunks, s.ChunkLength, dataIndexes, parityIndexes)
 	for index := range protocol.AllSlots.All() {
 		s.writeChecksum(index, chunks[index])
 	}

@@ -6,7 +6,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// Buffer holds the chunks of one stripe: the data chunks in object order, then the parity.
+// Buffer holds the chunks of an object of one stripe: the data chunks in object order, then the parity.
 type Buffer struct {
 	Stripe erasure.Stripe
 	// Memory is from package buffer. If it is nil, chunks are only verified.
@@ -39,13 +39,9 @@ func (b *Buffer) StoreChunk(index protocol.Slot, stored []byte) bool {
 
 // Decode returns the object bytes of the stripe, which alias the buffer.
 func (b *Buffer) Decode(present protocol.SlotSet) ([]byte, error) {
-	chunks := b.getChunks()
-	return b.Stripe.Decode(b.Memory[:b.Stripe.GetPaddedLength()], &chunks, present)
-}
-
-func (b *Buffer) getChunks() (chunks erasure.Chunks) {
+	var chunks erasure.Chunks
 	for index := range protocol.AllSlots.All() {
 		chunks[index] = b.GetChunk(index)
 	}
-	return chunks
+	return b.Stripe.Decode(b.Memory[:b.Stripe.GetPaddedLength()], &chunks, present)
 }

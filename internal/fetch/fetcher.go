@@ -1,5 +1,5 @@
-// Package fetch gathers verified chunks of one version from storage servers, stripe by stripe, for
-// downloads, rebuilds and verification. Each stripe chooses its own sources, so a damaged fragment
+// Package fetch gathers verified chunks of one version from storage servers, span by span, for
+// downloads, rebuilds and verification. Each span chooses its own sources, so a damaged fragment
 // still supplies its intact chunks.
 package fetch
 
@@ -25,6 +25,9 @@ const (
 // nothing about a fragment, so that a retry may succeed.
 var ErrSourceUnavailable = errors.New("a source is unavailable")
 
+// ErrNoMemory means that a span has to be decoded, and that SpanFetch.ReserveDecoding has refused the memory.
+var ErrNoMemory = errors.New("no memory to decode a span")
+
 // Transport reaches the sources, which are numbered like those of a read.Read. The receiver of
 // a call that was sent gets exactly one outcome, on another goroutine.
 type Transport interface {
@@ -36,7 +39,7 @@ type Transport interface {
 // LatencyModel decides when a source is slow.
 type LatencyModel interface {
 	GetHedgeDelay() time.Duration
-	// ClaimHedge reports whether a stripe that has waited for age may replace the late sources.
+	// ClaimHedge reports whether a span that has waited for age may replace the late sources.
 	ClaimHedge(late protocol.SlotSet, age time.Duration) bool
 	ObserveLatency(source protocol.Slot, latency time.Duration)
 }
@@ -82,16 +85,19 @@ type Fetcher struct {
 	// wake tells that goroutine that a reply arrived.
 	wake chan struct{}
 
-	// mutex guards Sources, Contacted, the fields below and every StripeFetch.
+	// mutex guards Sources, Contacted, the fields below and every SpanFetch.
 	mutex sync.Mutex
 	// slow holds the slots to avoid, and opening those whose reply to an open is outstanding.
 	slow, opening protocol.SlotSet
-	// first is the fetch of the first stripe. It takes the fragments that are small enough to be in the
+	// first is the fetch of the first span. It takes the fragments that are small enough to be in the
 	// reply to an open.
-	first                                         *StripeFetch
+	first                                         *SpanFetch
 	keepAlive                                     *time.Timer
 	fetchedBytes                                  int
 	hasOpenedSpares, hasUnavailableSource, closed bool
+	// pendingChunkCount counts the chunks of the outstanding windows. chunkLatency is the latency per chunk of the last prompt one, or 0.
+	pendingChunkCount int
+	chunkLatency      time.Duration
 }
 
 // NewFetcher takes over the streams that config.Sources have open.
@@ -119,6 +125,16 @@ func (f *Fetcher) SetHeader(header []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.Header = header
+}
+
+// GetPromptIndexes returns the indexes that a source which is not slow is expected to supply.
+func (f *Fetcher) GetPromptIndexes() (indexes protocol.SlotSet) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for slot := range (f.Slots &^ f.slow).All() {
+		indexes |= f.Sources[slot].Open | f.Sources[slot].Listed
+	}
+	return indexes
 }
 
 // TakeFetchedBytes returns the number of fragment bytes received since the previous call.

@@ -141,6 +141,8 @@ type PartIdentity struct {
 	UploadSeed uint64
 	// Number is at least 1 for a part, and 0 for an ordinary object.
 	Number int
+	// HasBlocks selects the layout of cluster version 4. It must be equal for all parts of an upload, and for every attempt to store one.
+	HasBlocks bool
 }
 
 // Source is the content of a part. Any version of Key with this Size and Checksum has it.

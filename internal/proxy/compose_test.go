@@ -22,12 +22,16 @@ import (
 
 // putParts returns the request that joins parts of the given sizes, and the bytes of the result.
 func putParts(t *testing.T, p *Proxy, sizes ...int) (request object.ComposeRequest, whole []byte) {
+	return putPartsWithLayout(t, p, true, sizes...)
+}
+
+func putPartsWithLayout(t *testing.T, p *Proxy, hasBlocks bool, sizes ...int) (request object.ComposeRequest, whole []byte) {
 	request = object.ComposeRequest{Key: "b/layer", RecordKey: object.FormatUploadKey("b/layer", "")}
 	require.NoError(t, putBody(p, request.RecordKey, bytes.NewReader(nil), 0))
 	for index, size := range sizes {
 		data, key := generateBody(size), object.FormatPartKey(request.Key, fmt.Sprint(index))
 		info, err := p.Put(object.PutRequest{
-			Key: key, Body: bytes.NewReader(data), Size: int64(size), Part: object.PartIdentity{UploadSeed: 7, Number: 2*index + 1},
+			Key: key, Body: bytes.NewReader(data), Size: int64(size), Part: object.PartIdentity{UploadSeed: 7, Number: 2*index + 1, HasBlocks: hasBlocks},
 			Finish: func(uint64) (string, error) { return "", nil },
 		})
 		require.NoError(t, err)
@@ -71,9 +75,10 @@ func TestCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 
 func testCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
-	request, whole := putParts(t, p, 2*erasure.MaxStripeLength)
+	const runLength = 2 * erasure.MaxChunkLength
+	request, whole := putParts(t, p, protocol.DataFragmentCount*runLength)
 	for slot := range protocol.Slot(3) {
-		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[int(slot)*erasure.MaxChunkLength:][:32]))
+		require.Positive(t, flipStoredBit(t, cluster, request.Sources[0].Key, whole[int(slot)*runLength:][:32]))
 	}
 	stopped := []*storagetest.Node{cluster.GetHolder(request.Key, 3), cluster.GetHolder(request.Key, 4)}
 	for _, node := range stopped {
@@ -81,7 +86,7 @@ func testCompletionKeepsTheIntactChunksOfStoppedServers(t *testing.T) {
 	}
 	// A slow upload leaves handoff fragments, which would replace those of the stopped servers.
 	for _, index := range []int{3, 4} {
-		flipStoredBit(t, cluster, request.Sources[0].Key, whole[index*erasure.MaxChunkLength:][:32])
+		flipStoredBit(t, cluster, request.Sources[0].Key, whole[index*runLength:][:32])
 	}
 	require.ErrorIs(t, p.Compose(request), object.ErrUnavailable)
 	for _, node := range stopped {

@@ -3,7 +3,6 @@ package proxy
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 
 	"ecstore/internal/base/admission"
@@ -46,11 +45,7 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 // Put implements object.Store.
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	condition := convertCondition(request.Condition)
-	marker := &protocol.Marker{Size: request.Size, Seed: rand.Uint64()}
-	if part := request.Part; part.Number > 0 {
-		marker.Seed = part.UploadSeed
-		marker.Parts = []protocol.PartRun{{FirstNumber: uint32(part.Number), Count: 1, Size: request.Size}}
-	}
+	marker := p.buildMarker(&request)
 	return p.writeVersion(&request, change.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
 }
 
@@ -180,6 +175,7 @@ type slotNodes = [protocol.SlotCount]*coordinator.Node
 // No server acknowledges a fragment that can be committed before Finish accepts the body.
 func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options *change.WriteOptions) (pieceNodes *slotNodes, err error) {
 	encoder := &call.encoder
+	encoder.LimitPieces(p.cluster, request.Key)
 	err = encoder.EncodePiece()
 	if err == nil && encoder.HasMore() {
 		options.Placements = new(quorum.Placements)

@@ -45,7 +45,7 @@ func newFaultingReader(cluster *storagetest.Cluster, key string, body []byte, fa
 }
 
 func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
-	const key, lastPiece = "b/layer", 11 * pieceLength
+	const key, lastPiece = "b/layer", 3 * blockLength
 	body, stopNode := generateBody(lastPiece+100_000), (*storagetest.Node).Stop
 	stallNode := func(node *storagetest.Node) {
 		node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}})
@@ -54,15 +54,15 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 		faults    []uploadFault
 		condition *object.Condition
 	}{
-		"one stopped":                {faults: []uploadFault{{pieceLength + 5, 0, 1, stopNode}}},
-		"one stalled":                {faults: []uploadFault{{pieceLength + 5, 0, 1, stallNode}}},
+		"one stopped":                {faults: []uploadFault{{blockLength + 5, 0, 1, stopNode}}},
+		"one stalled":                {faults: []uploadFault{{blockLength + 5, 0, 1, stallNode}}},
 		"one stalled at the end":     {faults: []uploadFault{{lastPiece + 5, 0, 1, stallNode}}},
-		"stopped":                    {faults: []uploadFault{{pieceLength + 5, 0, 4, stopNode}}},
-		"stalled":                    {faults: []uploadFault{{pieceLength + 5, 3, 4, stallNode}}},
+		"stopped":                    {faults: []uploadFault{{blockLength + 5, 0, 4, stopNode}}},
+		"stalled":                    {faults: []uploadFault{{blockLength + 5, 3, 4, stallNode}}},
 		"stopped at the last piece":  {faults: []uploadFault{{lastPiece + 5, 0, 4, stopNode}}},
 		"stalled at the last piece":  {faults: []uploadFault{{lastPiece + 5, 8, 4, stallNode}}},
 		"conditional":                {faults: []uploadFault{{lastPiece + 5, 0, 4, stopNode}}, condition: &object.Condition{}},
-		"restarted and then stopped": {faults: []uploadFault{{pieceLength + 5, 0, 3, restartNode}, {lastPiece + 5, 1, 3, stopNode}}},
+		"restarted and then stopped": {faults: []uploadFault{{blockLength + 5, 0, 3, restartNode}, {lastPiece + 5, 1, 3, stopNode}}},
 	} {
 		virtualtime.Run(t, name, func(t *testing.T) {
 			p, cluster := newSmallProxy(t, t.TempDir())
@@ -94,8 +94,8 @@ func TestUploadThatLosesFiveServersIsRefused(t *testing.T) {
 func testUploadThatLosesFiveServersIsRefused(t *testing.T) {
 	const key = "b/layer"
 	p, cluster := newSmallProxy(t, t.TempDir())
-	body := generateBody(8 * pieceLength)
-	reader := newFaultingReader(cluster, key, body, uploadFault{pieceLength + 5, 0, 5, (*storagetest.Node).Stop})
+	body := generateBody(3 * blockLength)
+	reader := newFaultingReader(cluster, key, body, uploadFault{blockLength + 5, 0, 5, (*storagetest.Node).Stop})
 	require.ErrorIs(t, putBody(p, key, reader, len(body)), object.ErrUnavailable)
 	_, err := p.Get(object.GetRequest{Key: key})
 	require.ErrorIs(t, err, object.ErrNotFound)
@@ -108,9 +108,9 @@ func TestKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces(t *testing.T) {
 func testKnownIssueUploadFailsAfterFiveRestartsBetweenTwoPieces(t *testing.T) {
 	const key = "b/layer"
 	p, cluster := newSmallProxy(t, t.TempDir())
-	body := generateBody(3 * pieceLength)
+	body := generateBody(blockLength + pieceLength)
 	// Handoffs of the first piece can make up for some restarts, so all servers restart, one at a time.
-	err := putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{pieceLength + 5, 0, protocol.SlotCount, restartNode}), len(body))
+	err := putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{blockLength + 5, 0, protocol.SlotCount, restartNode}), len(body))
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
@@ -155,8 +155,8 @@ func testUploadOutlastsMovedSlots(t *testing.T) {
 			node.PublishMap(next, protocol.ReplicaVoter)
 		}
 	}
-	body := generateBody(8 * pieceLength)
-	require.NoError(t, putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{pieceLength + 5, 0, 1, moveSlots}), len(body)))
+	body := generateBody(3 * blockLength)
+	require.NoError(t, putBody(p, key, newFaultingReader(cluster, key, body, uploadFault{blockLength + 5, 0, 1, moveSlots}), len(body)))
 	checkContent(t, p, key, body, func(int) {})
 }
 
@@ -200,15 +200,16 @@ func TestHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
 }
 
 func testHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
-	const key, pieceCount = "b/layer", 24
+	const key, blockCount, pieceCount = "b/layer", 6, 6 * blockLength / pieceLength
 	p, cluster := newSmallProxy(t, t.TempDir())
 	for slot := range protocol.Slot(protocol.MaxUnavailableSlots) {
 		cluster.GetHolder(key, slot).Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 500})
 	}
-	// The lag ends after the first piece, and every server then has time for each piece.
-	faults := []uploadFault{{pieceLength + 5, 0, protocol.MaxUnavailableSlots, func(node *storagetest.Node) { node.Faults.SetSettings(fault.Settings{}) }}}
-	for index := 2; index < pieceCount; index++ {
-		faults = append(faults, uploadFault{index * pieceLength, 0, protocol.SlotCount, func(node *storagetest.Node) {
+	// The lag ends before the hedge of the first piece, and every server then has time for each block.
+	time.AfterFunc(10*time.Millisecond, func() { limitLinks(cluster, 0) })
+	var faults []uploadFault
+	for index := 1; index < blockCount; index++ {
+		faults = append(faults, uploadFault{index * blockLength, 0, protocol.SlotCount, func(node *storagetest.Node) {
 			assert.NoError(t, node.Barrier())
 			time.Sleep(10 * time.Millisecond)
 		}})
@@ -219,6 +220,7 @@ func testHandoffsEndOnceTheirHomeSlotsKeepUp(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		requestCount += node.GetClientRequestCount()
 	}
+	require.Greater(t, requestCount, uint64(protocol.SlotCount*(pieceCount+3)), "the first piece had no handoffs")
 	require.Less(t, requestCount, uint64(2*protocol.SlotCount*pieceCount), "20 handoffs for the whole body take 34 requests per piece")
 	requireFourToleratedLosses(t, p, cluster, key)
 	checkContent(t, p, key, body, func(int) {})

@@ -21,8 +21,12 @@ import (
 	"ecstore/internal/testutil/virtualtime"
 )
 
-// pieceLength is the part of a body that one piece of each fragment holds.
-const pieceLength = 4 * erasure.MaxStripeLength
+const (
+	// pieceLength is the part of a body that one piece of each fragment holds on a slow link.
+	pieceLength = 4 * erasure.MaxStripeLength
+	// blockLength is the part of a body that an upload reads before it sends any piece of it.
+	blockLength = erasure.MaxBlockLength
+)
 
 func limitLinks(cluster *storagetest.Cluster, megabits int) {
 	for _, node := range cluster.Nodes {
@@ -84,7 +88,7 @@ func TestSlowClientKeepsItsPiecesAlive(t *testing.T) {
 func testSlowClientKeepsItsPiecesAlive(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	p.streamBudget.PieceKeepAlive = 20 * time.Millisecond
-	body := generateBody(3 * pieceLength)
+	body := generateBody(2*blockLength + 1000)
 	countRequests := func() (count uint64) {
 		for _, node := range cluster.Nodes {
 			count += node.GetClientRequestCount()
@@ -96,7 +100,7 @@ func testSlowClientKeepsItsPiecesAlive(t *testing.T) {
 		require.Eventually(t, func() bool { return countRequests() >= expected }, time.Minute, time.Millisecond)
 		return 0, io.EOF
 	})
-	reader := io.MultiReader(bytes.NewReader(body[:pieceLength+5]), waitForKeepAlives, bytes.NewReader(body[pieceLength+5:len(body)-5]), waitForKeepAlives, bytes.NewReader(body[len(body)-5:]))
+	reader := io.MultiReader(bytes.NewReader(body[:blockLength+5]), waitForKeepAlives, bytes.NewReader(body[blockLength+5:len(body)-5]), waitForKeepAlives, bytes.NewReader(body[len(body)-5:]))
 	require.NoError(t, putBody(p, "b/layer", reader, len(body)))
 	checkContent(t, p, "b/layer", body, func(int) {})
 }
@@ -125,7 +129,7 @@ func TestFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 
 func testFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
-	p, body := newCachingProxy(cluster, 0), generateBody(pieceLength+1000)
+	p, body := newCachingProxy(cluster, 0), generateBody(blockLength+1000)
 	for _, node := range cluster.Nodes[:protocol.MaxUnavailableSlots] {
 		node.Faults.SetSettings(fault.Settings{BlockInbound: []string{fault.AllPeers}})
 	}
@@ -140,7 +144,7 @@ func testFirstPieceOutlastsItsDeadlineWhileServersAcknowledge(t *testing.T) {
 		setReplyDelay(0)
 		return 0, io.EOF
 	})
-	require.NoError(t, putBody(p, "b/layer", io.MultiReader(bytes.NewReader(body[:pieceLength]), endDelay, bytes.NewReader(body[pieceLength:])), len(body)))
+	require.NoError(t, putBody(p, "b/layer", io.MultiReader(bytes.NewReader(body[:blockLength]), endDelay, bytes.NewReader(body[blockLength:])), len(body)))
 	checkContent(t, p, "b/layer", body, func(int) {})
 }
 

@@ -205,7 +205,7 @@ func (s *Server) uploadPartCopy(r *request) error {
 	return s.readSource(source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(record.Algorithm)
-		stored, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
+		stored, err := s.storePayload(r, body, upload.NewPartRequest(record, number, r.now))
 		if err != nil {
 			return err
 		}

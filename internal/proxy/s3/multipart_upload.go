@@ -103,7 +103,7 @@ func (s *Server) uploadPart(r *request) error {
 	} else if record.Algorithm != checksum.None && record.Algorithm != body.algorithm {
 		return s3err.InvalidRequest.Errorf("the part has a %s checksum, but the upload uses %s", body.algorithm, record.Algorithm)
 	}
-	info, err := s.storePayload(r, body, upload.NewPartRequest(number, r.now))
+	info, err := s.storePayload(r, body, upload.NewPartRequest(record, number, r.now))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -60,8 +61,17 @@ func NewBudget(limit int64, spoolDirectory string) *Budget {
 }
 
 // IsUnderPressure reports whether more than half of the memory that is not pinned is in use, or a transfer waits for some.
-func (b *Budget) IsUnderPressure() bool {
-	return 2*b.memory.GetUsed() > b.memory.GetCapacity()+b.pins.GetUsed() || b.memory.GetWaiterCount() > 0
+func (b *Budget) IsUnderPressure() bool { return !b.hasSpareMemory(0) }
+
+// hasSpareMemory reports whether size further bytes would cause no pressure.
+func (b *Budget) hasSpareMemory(size int) bool {
+	return 2*(b.memory.GetUsed()+int64(size)) <= b.memory.GetCapacity()+b.pins.GetUsed() && b.memory.GetWaiterCount() == 0
+}
+
+// getMaxPieceLength bounds a piece of one fragment, so that the memory has room for the pieces of several uploads.
+func (b *Budget) getMaxPieceLength() int {
+	const minPieceCount = 8
+	return int(b.memory.GetCapacity() / (minPieceCount * protocol.SlotCount))
 }
 
 // Account is the use of a Budget by one bucket at one priority.
@@ -109,7 +119,7 @@ func waitForMemory(memory *admission.Semaphore, request admission.Request, timeo
 
 // reserveSpare takes memory that only makes a transfer quicker.
 func (a Account) reserveSpare(size int) bool {
-	return !a.budget.IsUnderPressure() && a.budget.memory.TryAcquire(a.buildRequest(size))
+	return a.budget.hasSpareMemory(size) && a.budget.memory.TryAcquire(a.buildRequest(size))
 }
 
 func (a Account) release(size int) {

@@ -13,7 +13,7 @@ import (
 	"ecstore/internal/protocol"
 )
 
-// Download reads ranges of one version from open streams. It fetches only the data chunks that a
+// Download reads ranges of one version from open streams. It fetches only the runs that a
 // range covers, and decodes from other slots when one fails or stalls. It implements object.Body.
 type Download struct {
 	// Fetcher may be configured further, and Cache set, before the first WriteRange.
@@ -47,13 +47,41 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 			config.Sources[slot].RemainingOpens = 1
 		}
 	}
-	for source, node := range streams.Nodes {
-		if node != nil && node.HasSlowDisk() {
-			config.Slow.Add(protocol.Slot(source))
-		}
+	config.Slow = findSlowSources(streams, state.Marker.Size > maxShortStripes*erasure.MaxStripeLength && d.layout.HasLongBlocks())
+	if d.layout.HasLongBlocks() {
+		expectHomeFragments(&config, streams, a.present)
 	}
 	d.Fetcher = fetch.NewFetcher(&config)
 	return d
+}
+
+// findSlowSources returns the sources to avoid, which costs ten windows for one if the download fetchesRuns.
+func findSlowSources(streams *Streams, fetchesRuns bool) (slow protocol.SlotSet) {
+	for source, node := range streams.Nodes {
+		if node != nil && node.HasSlowDisk() && (!fetchesRuns || node.MayAvoidRun()) {
+			slow.Add(protocol.Slot(source))
+		}
+	}
+	// More slow disks than parity fragments show a general load, to which asking every source would add.
+	if slow.Count() > protocol.MaxUnavailableSlots {
+		return 0
+	}
+	return slow
+}
+
+// expectHomeFragments adds the healthy data slots whose fragments the read has not seen, since it ends with any ten. The decoding of
+// their runs would cost ten windows each.
+func expectHomeFragments(config *fetch.Config, streams *Streams, present protocol.SlotSet) {
+	for slot := range protocol.Slot(protocol.DataFragmentCount) {
+		source, node := &config.Sources[slot], streams.Nodes[slot]
+		switch {
+		case present.Contains(slot) || node == nil || node.MayAvoidRun() || source.RemainingOpens == 0:
+		case streams.Contacted.Contains(slot):
+			source.Open.Add(slot)
+		default:
+			source.Listed.Add(slot)
+		}
+	}
 }
 
 // Close implements object.Body.

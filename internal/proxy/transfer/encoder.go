@@ -7,28 +7,34 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
 )
 
-// stripesPerPiece makes a typical 2 MB layer one message and one disk record per fragment.
-const stripesPerPiece = 4
-
 // Encoder turns a body into consecutive pieces of its 14 fragments. It is the coordinator.Attacher
 // of the Runs that land them.
+//
+// It reads one block at a time, or several short ones, directly to the positions of their chunks. A piece is some or all of
+// their stripes. If memory is scarce, the blocks are in a spool and only the piece is in memory.
 type Encoder struct {
 	account Account
 	body    io.Reader
 	layout  erasure.Layout
-	// next is the first stripe of the next piece, if more.
-	next erasure.Stripe
-	more bool
-	// repeatsPiece and endsWithEmptyPiece are the effects of RepeatPiece that EncodePiece has yet to apply.
-	repeatsPiece, endsWithEmptyPiece bool
+	// blocks is what was read last. It is zero at the start of the body.
+	blocks    erasure.Span
+	isSpooled bool
+	// The current piece is at offset in each of its fragments. It ends before the stripe with the index pieceEnd in blocks.
+	fragments erasure.Chunks
+	offset    int64
+	pieceEnd  int
+	// maxPieceStripes bounds the next piece.
+	maxPieceStripes int
+	// more says that another piece follows, and endsWithEmptyPiece that an empty one follows those with the body.
+	more, endsWithEmptyPiece bool
 
 	// Checksum is the CRC64NVME of the bytes read so far.
-	Checksum      uint64
-	encodedLength int64
+	Checksum uint64
 	// slowSlots holds the slots that the upload has given up as slow. LandLeadingPieces hands their fragments off.
 	slowSlots protocol.SlotSet
 	// WaitsForSlowSlots keeps slowSlots empty, for an upload that cannot Rewind.
@@ -38,17 +44,14 @@ type Encoder struct {
 	// rewoundBodies holds the readers that Rewind has prepended to body.
 	rewoundBodies []*io.PipeReader
 
-	spool  *spool
-	memory []byte
-	// data holds one stripe of the body, and fragments the current piece, from offset.
-	data      []byte
-	fragments erasure.Chunks
-	offset    int64
+	spool *spool
+	// memory begins with the 14 stored runs of blocks or, if that isSpooled, of the piece. A body of one stripe is in the rest, which is inline.
+	memory, inline []byte
 }
 
 // Open prepares e for a body with the given layout. Close must follow.
 func (e *Encoder) Open(account Account, layout erasure.Layout, body io.Reader) {
-	*e = Encoder{account: account, body: body, layout: layout, next: layout.GetFirstStripe(), more: true}
+	*e = Encoder{account: account, body: body, layout: layout, more: true, maxPieceStripes: maxShortStripes}
 }
 
 // Close frees the buffers.
@@ -63,25 +66,12 @@ func (e *Encoder) Close() {
 	*e = Encoder{}
 }
 
-func (e *Encoder) reserveMemory(hasProgress bool) error {
-	// e.next may be the short last stripe of a part, which longer ones follow.
-	longest := e.layout.GetFirstStripe()
-	pieceLength := int(min(e.layout.GetFragmentSize(), stripesPerPiece*int64(longest.GetStoredLength())))
-	size := longest.Length + protocol.SlotCount*pieceLength
-	if err := e.account.reserve(size, hasProgress); err != nil {
-		return err
-	}
-	e.memory = buffer.Get(size)
-	fragmentBytes := size - longest.Length
-	e.fragments, e.data = erasure.SplitChunks(e.memory[:fragmentBytes]), e.memory[fragmentBytes:]
-	return nil
-}
-
-func (e *Encoder) releaseMemory() {
-	if e.memory != nil {
-		e.account.release(len(e.memory))
-		buffer.Put(e.memory)
-		e.memory, e.data, e.fragments = nil, nil, erasure.Chunks{}
+// LimitPieces lets the following pieces be as long as the links to the servers of key allow. A run that arrives in one piece is
+// contiguous on its disk.
+func (e *Encoder) LimitPieces(cluster *coordinator.Cluster, key string) {
+	if e.layout.HasLongBlocks() {
+		length := min(cluster.GetPieceLimit(key), e.account.budget.getMaxPieceLength())
+		e.maxPieceStripes = max(length/erasure.MaxChunkLength, maxShortStripes)
 	}
 }
 
@@ -91,74 +81,174 @@ func (e *Encoder) HasMore() bool { return e.more }
 // GetPieceLength returns the length of the current piece of each fragment.
 func (e *Encoder) GetPieceLength() int { return len(e.fragments[0]) }
 
-// GetLastStripe returns the bytes read last, which are the whole of an inline object.
-func (e *Encoder) GetLastStripe() []byte { return e.data }
+// GetLastStripe returns the whole of an inline object.
+func (e *Encoder) GetLastStripe() []byte { return e.inline }
 
-// RepeatPiece returns e to the start of a body of one piece. With endsWithEmptyPiece, that becomes a leading piece,
-// which has no deadline while the servers make progress.
+// RepeatPiece returns e to the start of a body that was one piece. With endsWithEmptyPiece, all its bytes are in leading pieces,
+// which have no deadline while the servers make progress.
 func (e *Encoder) RepeatPiece(endsWithEmptyPiece bool) {
-	e.repeatsPiece, e.endsWithEmptyPiece, e.more = true, endsWithEmptyPiece, endsWithEmptyPiece
+	e.pieceEnd, e.endsWithEmptyPiece, e.more = 0, endsWithEmptyPiece, true
 }
 
 // EncodePiece reads and encodes the next piece. It returns the body's own error, wrapped.
 func (e *Encoder) EncodePiece() error {
-	if e.repeatsPiece {
-		e.repeatsPiece = false
-		return nil
-	} else if e.endsWithEmptyPiece {
-		e.offset, e.endsWithEmptyPiece, e.more = e.layout.GetFragmentSize(), false, false
-		return e.encodeFrom(nil)
-	}
-	e.offset = e.next.FragmentOffset
-	if e.memory == nil {
-		if err := e.reserveMemory(false); err != nil {
+	if e.pieceEnd == e.blocks.StripeCount {
+		if e.hasReadBody() {
+			e.offset, e.fragments, e.more, e.endsWithEmptyPiece = e.layout.GetFragmentSize(), erasure.Chunks{}, false, false
+			return nil
+		}
+		if err := e.readBlocks(); err != nil {
 			return err
 		}
 	}
-	if !e.account.pin(len(e.memory)) {
-		return e.encodeThroughSpool()
+	piece := e.blocks.GetSubspan(e.pieceEnd, e.pieceEnd+e.maxPieceStripes)
+	inMemory := &e.blocks
+	if e.isSpooled {
+		inMemory = &piece
+		if err := e.loadSpooledPiece(&piece); err != nil {
+			return err
+		}
 	}
-	defer e.account.Unpin(len(e.memory))
-	return e.encodeFrom(e.body)
+	for index := range protocol.AllSlots.All() {
+		e.fragments[index] = e.getStoredRun(inMemory, index)[piece.FragmentOffset-inMemory.FragmentOffset:][:piece.GetStoredLength()]
+	}
+	piece.EncodeRuns(&e.fragments)
+	e.offset, e.pieceEnd = piece.FragmentOffset, e.pieceEnd+piece.StripeCount
+	e.more = e.pieceEnd < e.blocks.StripeCount || !e.hasReadBody() || e.endsWithEmptyPiece
+	return nil
 }
 
-// encodeThroughSpool holds no reserved memory while it waits for the body.
-func (e *Encoder) encodeThroughSpool() (err error) {
+func (e *Encoder) hasReadBody() bool {
+	return e.blocks.FragmentOffset+int64(e.blocks.GetStoredLength()) == e.layout.GetFragmentSize()
+}
+
+// readBlocks replaces e.blocks by its successor.
+func (e *Encoder) readBlocks() error {
+	first := e.layout.GetFirstStripe()
+	if e.blocks.StripeCount > 0 {
+		first, _ = e.layout.GetNextStripe(e.blocks.GetStripe(e.blocks.StripeCount - 1))
+	}
+	e.blocks, e.pieceEnd, e.isSpooled = e.layout.GetBlocks(first, maxShortStripes), 0, false
+	isReserved, err := e.reserveBlocks()
+	if err != nil {
+		return err
+	}
+	if !isReserved || !e.account.pin(len(e.memory)) {
+		return e.spoolBlocks()
+	}
+	defer e.account.Unpin(len(e.memory))
+	return e.fillRuns(&e.blocks, 0, func(data []byte, offset int) error {
+		return readBody((*checksummedBody)(e), data, e.blocks.ObjectOffset+int64(offset))
+	})
+}
+
+// reserveBlocks reports whether e.memory can hold e.blocks. A long block takes only spare memory, and keeps it only while
+// that is plentiful, since a few of them would leave none for other transfers.
+func (e *Encoder) reserveBlocks() (isReserved bool, _ error) {
+	size := e.getMemorySize(&e.blocks)
+	if size <= len(e.memory) && (len(e.memory) <= maxShortMemory || !e.account.budget.IsUnderPressure()) {
+		return true, nil
+	}
+	e.releaseMemory()
+	if size <= maxShortMemory {
+		return true, e.reserveMemory(size, e.blocks.FragmentOffset > 0)
+	}
+	isReserved = e.account.reserveSpare(size)
+	if isReserved {
+		e.memory = buffer.Get(size)
+	}
+	return isReserved, nil
+}
+
+// maxShortMemory is the memory of maxShortStripes stripes.
+const maxShortMemory = protocol.SlotCount * maxShortStripes * (erasure.MaxChunkLength + erasure.ChecksumLength)
+
+// spoolBlocks holds no reserved memory while it waits for the body.
+func (e *Encoder) spoolBlocks() (err error) {
 	e.releaseMemory()
 	if e.spool == nil {
 		if e.spool, err = openSpool(e.account, protocol.DataFragmentCount*e.layout.GetFragmentSize()); err != nil {
 			return err
 		}
 	}
-	var length int64
-	for count, stripe, exists := 0, e.next, true; count < stripesPerPiece && exists; count++ {
-		length += int64(stripe.Length)
-		stripe, exists = e.layout.GetNextStripe(stripe)
-	}
-	if err := e.spool.replaceContent(e.body, e.next.ObjectOffset, length); err != nil {
-		return err
-	}
-	if err := e.reserveMemory(true); err != nil {
-		return err
-	}
-	return e.encodeFrom(e.spool)
+	e.isSpooled = true
+	return e.spool.replaceContent((*checksummedBody)(e), e.blocks.ObjectOffset, int64(e.blocks.Length))
 }
 
-func (e *Encoder) encodeFrom(source io.Reader) error {
-	for index := range e.fragments {
-		e.fragments[index] = e.fragments[index][:0]
+// loadSpooledPiece gives up the memory of the previous piece, so that uploads take turns.
+func (e *Encoder) loadSpooledPiece(piece *erasure.Span) error {
+	e.releaseMemory()
+	if err := e.reserveMemory(e.getMemorySize(piece), true); err != nil {
+		return err
 	}
-	for count := 0; count < stripesPerPiece && e.more; count++ {
-		e.data = e.data[:e.next.Length]
-		if err := readBody(source, e.data, e.next.ObjectOffset); err != nil {
+	return e.fillRuns(piece, e.pieceEnd, func(data []byte, offset int) error { return e.spool.readRange(data, int64(offset)) })
+}
+
+// fillRuns stores the data chunks of span, which begins with the stripe firstStripe of e.blocks. read gets ascending offsets in e.blocks.
+func (e *Encoder) fillRuns(span *erasure.Span, firstStripe int, read func(data []byte, offset int) error) error {
+	// One read of an inline object costs less than ten short ones, and the caller may cache its bytes.
+	if e.isInline() {
+		e.inline = e.memory[protocol.SlotCount*span.GetStoredLength():][:span.Length]
+		if err := read(e.inline, 0); err != nil {
 			return err
 		}
-		e.Checksum = crc64nvme.Update(e.Checksum, e.data)
-		e.encodedLength += int64(len(e.data))
-		e.next.Encode(&e.fragments, e.data)
-		e.next, e.more = e.layout.GetNextStripe(e.next)
+	}
+	for chunk := range e.blocks.DataChunks() {
+		stripeIndex := chunk.StripeIndex - firstStripe
+		if stripeIndex < 0 || stripeIndex >= span.StripeCount {
+			continue
+		}
+		stored := erasure.GetStoredChunk(e.getStoredRun(span, chunk.Index), stripeIndex)
+		clear(stored[chunk.Length:][:chunk.PaddingLength])
+		if e.inline != nil {
+			copy(stored[:chunk.Length], e.inline[chunk.Offset:])
+		} else if err := read(stored[:chunk.Length], chunk.Offset); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (e *Encoder) isInline() bool {
+	return e.blocks.StripeCount == 1 && e.blocks.FragmentOffset == 0 && e.hasReadBody()
+}
+
+// getStoredRun returns the position in e.memory, which holds span, of the run of fragment index.
+func (e *Encoder) getStoredRun(span *erasure.Span, index protocol.Slot) []byte {
+	return e.memory[int(index)*span.GetStoredLength():][:span.GetStoredLength()]
+}
+
+func (e *Encoder) getMemorySize(span *erasure.Span) int {
+	size := protocol.SlotCount * span.GetStoredLength()
+	if e.isInline() {
+		size += span.Length
+	}
+	return size
+}
+
+func (e *Encoder) reserveMemory(size int, hasProgress bool) error {
+	err := e.account.reserve(size, hasProgress)
+	if err == nil {
+		e.memory = buffer.Get(size)
+	}
+	return err
+}
+
+func (e *Encoder) releaseMemory() {
+	if e.memory != nil {
+		e.account.release(len(e.memory))
+		buffer.Put(e.memory)
+		e.memory, e.inline, e.fragments = nil, nil, erasure.Chunks{}
+	}
+}
+
+// checksummedBody reads the body of an Encoder, and updates its Checksum.
+type checksummedBody Encoder
+
+func (b *checksummedBody) Read(data []byte) (int, error) {
+	count, err := b.body.Read(data)
+	b.Checksum = crc64nvme.Update(b.Checksum, data[:count])
+	return count, err
 }
 
 // readBody fills data with the bytes at objectOffset.

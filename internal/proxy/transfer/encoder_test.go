@@ -12,7 +12,7 @@ import (
 )
 
 func TestSpooledPieceMayBeginWithTheShortLastStripeOfAPart(t *testing.T) {
-	const partSize = 2*stripesPerPiece*erasure.MaxStripeLength + 1
+	const partSize = 2*maxShortStripes*erasure.MaxStripeLength + 1
 	layout := erasure.NewLayout(&protocol.Marker{Size: 2 * partSize, Parts: []protocol.PartRun{{FirstNumber: 1, Count: 2, Size: partSize}}})
 	body := make([]byte, 2*partSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(body)

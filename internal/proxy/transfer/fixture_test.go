@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -43,6 +44,8 @@ const (
 // mockServer is one slot at the end of a read. Its times count from then.
 type mockServer struct {
 	held, corrupt protocol.SlotSet
+	// damagedOffset, unless 0, is that of a wrong byte in each fragment.
+	damagedOffset int64
 	// requestCount starts with the requests of the read.
 	requestCount int
 	// With isOpen, the stream is open from openTime on. isReported says that the read saw it open.
@@ -64,13 +67,18 @@ type downloadScenario struct {
 	// clientDelay is how long the client takes for its first bytes.
 	clientDelay time.Duration
 	seed        uint64
+	// blockObject, if not nil, replaces the object of short parts.
+	blockObject *encodedObject
 
-	t           *testing.T
-	mutex       sync.Mutex
-	random      *rand.Rand
-	started     time.Time
-	fragments   erasure.Chunks
-	windowCount int
+	t                          *testing.T
+	mutex                      sync.Mutex
+	random                     *rand.Rand
+	started                    time.Time
+	duration                   time.Duration
+	fragments                  erasure.Chunks
+	windowCount, fetchedLength int
+	// memoryLimit replaces the default limit of the Budget, and length the rest of the object.
+	memoryLimit, length int64
 }
 
 // newScenario returns a healthy cluster after a read of the data slots.
@@ -153,6 +161,7 @@ func (s *downloadScenario) handleWindow(server *mockServer, message []byte, stat
 	window, err := wire.DecodeStreamWindow(message)
 	assert.NoError(s.t, err)
 	s.windowCount++
+	s.fetchedLength += window.Length
 	now, reply := time.Since(s.started), wire.StreamData{Status: status}
 	isLost := server.isRestart && server.openTime < server.outageEnd && now >= server.outageStart ||
 		now > max(server.openTime, server.lastUse)+wire.StreamIdleTimeout
@@ -164,6 +173,10 @@ func (s *downloadScenario) handleWindow(server *mockServer, message []byte, stat
 		server.lastUse, reply.Data = now, make([]byte, window.Length)
 	default:
 		server.lastUse, reply.Data = now, s.fragments[window.Index][window.Offset:][:window.Length]
+		if offset := server.damagedOffset - window.Offset; server.damagedOffset != 0 && offset >= 0 && offset < int64(window.Length) {
+			reply.Data = bytes.Clone(reply.Data)
+			reply.Data[offset]++
+		}
 	}
 	return wire.AppendStreamData(nil, reply)
 }
@@ -176,10 +189,14 @@ func (s *downloadScenario) CloseStream(_ protocol.StreamID, sources protocol.Slo
 	}
 }
 
-// scenarioStripeCount exceeds maxPrefetchStripes. Each stripe is a short part, to keep a run quick.
-const scenarioStripeCount = 9
+// scenarioStripeCount exceeds maxQueueLength. Each stripe is a short part, to keep a run quick.
+const scenarioStripeCount = maxQueueLength + 3
 
 func (s *downloadScenario) encodeObject() ([]byte, *protocol.State) {
+	if s.blockObject != nil {
+		s.fragments = s.blockObject.fragments
+		return s.blockObject.data, &protocol.State{Marker: s.blockObject.marker}
+	}
 	const partSize = 95
 	data := make([]byte, scenarioStripeCount*partSize)
 	rand.NewChaCha8([32]byte{byte(s.seed)}).Read(data)
@@ -211,6 +228,9 @@ func (w *delayedWriter) Write(data []byte) (int, error) {
 // returns the error of the download.
 func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error) {
 	expected, state := s.encodeObject()
+	if s.length != 0 {
+		expected = expected[:offset+s.length]
+	}
 	synctest.Test(t, func(t *testing.T) {
 		s.t, s.started, s.random = t, time.Now(), rand.New(rand.NewPCG(s.seed, 1))
 		var sink Sink
@@ -232,12 +252,13 @@ func (s *downloadScenario) runDownload(t *testing.T, offset int64) (result error
 			}
 		}
 		require.GreaterOrEqual(t, sink.getAssembly(state).present.Count(), protocol.DataFragmentCount)
-		budget := NewBudget(64<<20, "")
+		budget := NewBudget(cmp.Or(s.memoryLimit, 64<<20), "")
 		cluster := coordinator.NewCluster(coordinator.Config{GetMap: func() *placement.Map { return &placement.Map{} }})
 		download := sink.OpenDownload(cluster, Account{budget: budget}, &streams, state)
 		download.Fetcher.Transport = s
 		client := delayedWriter{delay: s.clientDelay}
-		result = download.WriteRange(&client, offset, state.Marker.Size-offset)
+		result = download.WriteRange(&client, offset, int64(len(expected))-offset)
+		s.duration = time.Since(s.started)
 		download.Close()
 		require.True(t, bytes.HasPrefix(expected[offset:], client.data), "seed=%d", s.seed)
 		require.Equal(t, result == nil, len(client.data) == len(expected[offset:]), "seed=%d", s.seed)

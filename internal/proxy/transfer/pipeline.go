@@ -79,6 +79,7 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	p.firstLanded = first.GetLanded()
 	p.acknowledged = p.firstLanded.FindServers()
 	for e.pipeline = p; ; {
+		e.LimitPieces(cluster, key)
 		if err := p.encodeNextPiece(e); err != nil {
 			e.pipeline = nil
 			return nil, quorum.Placements{}, err
@@ -124,7 +125,7 @@ func (p *pipeline) encodeNextPiece(e *Encoder) error {
 	var mutex sync.Mutex
 	var timer *time.Timer
 	keepAlive := p.request
-	keepAlive.Fragment = protocol.Upload{Version: p.request.Fragment.Version, Offset: e.next.FragmentOffset, More: true}
+	keepAlive.Fragment = protocol.Upload{Version: p.request.Fragment.Version, Offset: e.offset + int64(e.GetPieceLength()), More: true}
 	mutex.Lock()
 	timer = time.AfterFunc(p.keepAliveInterval, func() {
 		mutex.Lock()

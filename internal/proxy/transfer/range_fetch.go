@@ -5,34 +5,37 @@ import (
 	"fmt"
 	"time"
 
-	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/object"
-	"ecstore/internal/protocol"
 )
 
-// rangeFetch gets the bytes from start to end of one stripe, from the cache or from the servers.
+// rangeFetch gets the bytes of one fetchPlan, from the cache or from the servers.
 type rangeFetch struct {
-	stripe     *fetch.StripeFetch
-	start, end int
+	fetchPlan
+	runs *fetch.SpanFetch
 
 	// The remaining fields are used only with a cache.
 	cache *StripeCache
-	// missing holds the needed chunks that the cache lacked.
+	// missing holds the needed runs that the cache lacked.
 	missing flightID
 	// At most one of these is set.
 	ownFlight, awaitedFlight *flight
 }
 
-func (d *Download) startFetch(stripe erasure.Stripe, start, end int, usesCache bool) *rangeFetch {
-	var needed protocol.SlotSet
-	for index := start / stripe.ChunkLength; index <= (end-1)/stripe.ChunkLength; index++ {
-		needed.Add(protocol.Slot(index))
+func (d *Download) startFetch(plan fetchPlan, usesCache bool) *rangeFetch {
+	f := &rangeFetch{fetchPlan: plan, runs: d.Fetcher.NewSpan(plan.span, plan.needed)}
+	if !plan.includesDecoding {
+		f.runs.ReserveDecoding = func(size int) bool {
+			isReserved := d.account.reserveSpare(size)
+			if isReserved {
+				f.memorySize += size
+			}
+			return isReserved
+		}
 	}
-	f := &rangeFetch{stripe: d.Fetcher.NewStripe(stripe, needed), start: start, end: end}
 	if usesCache {
-		f.cache, f.missing = d.Cache, flightID{getStripeID(d.Fetcher.Version, d.marker, &stripe), needed}
-		f.copyCachedChunks()
+		f.cache, f.missing = d.Cache, flightID{getStripeID(d.Fetcher.Version, d.marker, &f.span), plan.needed}
+		f.copyCachedRuns()
 	}
 	if f.missing.indexes != 0 {
 		flight, isLeader := f.cache.joinFlight(f.missing)
@@ -42,16 +45,16 @@ func (d *Download) startFetch(stripe erasure.Stripe, start, end int, usesCache b
 		}
 		f.ownFlight = flight
 	}
-	f.stripe.Start()
+	f.runs.Start()
 	return f
 }
 
-func (f *rangeFetch) copyCachedChunks() {
+// copyCachedRuns ignores a run that is cached in part, since its window costs a seek at any length.
+func (f *rangeFetch) copyCachedRuns() {
 	for index := range f.missing.indexes.All() {
-		if chunk := f.cache.store.RetainChunk(f.missing.stripe, index); chunk != nil {
-			f.stripe.AddChunk(index, chunk.GetBytes())
+		if f.cache.copyRun(f.runs.GetRun(index), f.missing.span, index) {
+			f.runs.AddRun(index)
 			f.missing.indexes.Remove(index)
-			chunk.Release()
 		}
 	}
 }
@@ -64,18 +67,18 @@ func (f *rangeFetch) awaitBytes(shareTimeout time.Duration) ([]byte, error) {
 		case <-flight.done:
 		case <-time.After(shareTimeout - time.Since(flight.started)):
 		}
-		f.copyCachedChunks()
-		f.stripe.Start()
+		f.copyCachedRuns()
+		f.runs.Start()
 	}
-	if err := f.stripe.Wait(context.Background(), true); err != nil {
+	if err := f.runs.Wait(context.Background(), f.span.StripeCount == 1); err != nil {
 		return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
-	data, err := f.stripe.GetData()
+	data, err := f.runs.GetData()
 	if err != nil {
 		return nil, err
 	}
 	for index := range f.missing.indexes.All() {
-		f.cache.store.InsertChunk(f.missing.stripe, index, f.stripe.GetChunk(index))
+		f.cache.insertRun(f.runs.GetRun(index), f.missing.span, index)
 	}
 	f.endOwnFlight()
 	return data[f.start:f.end], nil
@@ -90,5 +93,5 @@ func (f *rangeFetch) endOwnFlight() {
 
 func (f *rangeFetch) release() {
 	f.endOwnFlight()
-	f.stripe.Release()
+	f.runs.Release()
 }

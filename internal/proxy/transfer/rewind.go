@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"ecstore/internal/coordinator"
+	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
@@ -16,11 +17,14 @@ import (
 // An upload that loses servers cannot hand their fragments off, because the proxy no longer has the earlier pieces. The
 // other servers do: the Encoder reads the body back from them, and lands it again under another version.
 
-// TruncateFragments sends the current piece as the last one, which makes the fragments of LandLeadingPieces readable. It
+// TruncateFragments ends the fragments with the bytes that have been read, which makes the fragments of LandLeadingPieces readable. It
 // returns those that are acknowledged, once they suffice for Rewind or cannot. Their version must never be committed.
 func (e *Encoder) TruncateFragments() (landed quorum.Placements) {
 	p := e.pipeline
 	if p == nil {
+		return landed
+	}
+	if p.finishBlocks(e) != nil {
 		return landed
 	}
 	run, last := &coordinator.Run{Attacher: e, ExtendsDeadline: true}, &change.Write{}
@@ -49,6 +53,37 @@ func (e *Encoder) TruncateFragments() (landed quorum.Placements) {
 	return last.GetLanded()
 }
 
+// finishBlocks sends pieces until the current one is the last of e.blocks, because each piece of a block has bytes from all over it.
+func (p *pipeline) finishBlocks(e *Encoder) error {
+	for e.pieceEnd < e.blocks.StripeCount {
+		placements, _ := p.getPlacements()
+		for slot := range placements.FindServers().All() {
+			if p.nodes[slot].HasPieceBacklog() {
+				placements[slot] = 0
+				p.dropSlot(slot)
+			}
+		}
+		if !placements.IsRebuildable() {
+			return protocol.ErrNotLanded
+		}
+		permit, err := p.cluster.AcquirePiecePermit(p.nodes[:], nil, e.GetPieceLength(), p.client)
+		if err != nil {
+			return err
+		}
+		p.sendPiece(e, &placements, permit)
+		if err := e.EncodePiece(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) dropSlot(slot protocol.Slot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.placements[slot] = 0
+}
+
 // HasLeadingPieces reports whether the present attempt has landed its first piece.
 func (e *Encoder) HasLeadingPieces() bool { return e.pipeline != nil }
 
@@ -70,7 +105,7 @@ func (e *Encoder) Rewind(landed quorum.Placements, shouldDiscard bool) bool {
 		return false
 	}
 	// The download verifies the bytes against the checksum that they had when they arrived.
-	download := p.openDownload(e, &landed, &protocol.Marker{Size: e.encodedLength, Checksum: e.Checksum})
+	download := p.openDownload(e, &landed, &protocol.Marker{Size: e.blocks.ObjectOffset + int64(e.blocks.Length), Checksum: e.Checksum})
 	reader, writer := io.Pipe()
 	go func() {
 		err := download.WriteRange(writer, 0, download.marker.Size)
@@ -81,8 +116,9 @@ func (e *Encoder) Rewind(landed quorum.Placements, shouldDiscard bool) bool {
 		writer.CloseWithError(err)
 	}()
 	e.body, e.rewoundBodies = io.MultiReader(reader, e.body), append(e.rewoundBodies, reader)
-	e.endsWithEmptyPiece = false
-	e.pipeline, e.next, e.more, e.Checksum, e.encodedLength = nil, e.layout.GetFirstStripe(), true, 0, 0
+	e.pipeline, e.Checksum, e.more, e.endsWithEmptyPiece = nil, 0, true, false
+	e.blocks, e.pieceEnd = erasure.Span{}, 0
+	e.releaseMemory()
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/minio/crc64nvme"
 
@@ -12,15 +13,15 @@ import (
 	"ecstore/internal/object"
 )
 
-// spool is an unlinked file that holds the bytes of a transfer that cannot pin memory: one piece of
+// spool is an unlinked file that holds the bytes of a transfer that cannot pin memory: one block or piece of
 // an upload, or an inline object that is being read. It implements object.Body.
 type spool struct {
 	account Account
 	file    *os.File
 	relay   []byte
 	// checksums has one element for each relayLength bytes of the content.
-	checksums          []uint64
-	length, readOffset int64
+	checksums []uint64
+	length    int64
 	// transferLength is the argument of reserveRelay.
 	transferLength int64
 }
@@ -68,7 +69,7 @@ func (s *spool) Close() {
 
 // replaceContent stores the length bytes of body that begin at objectOffset.
 func (s *spool) replaceContent(body io.Reader, objectOffset, length int64) error {
-	s.checksums, s.length, s.readOffset = s.checksums[:0], length, 0
+	s.checksums, s.length = s.checksums[:0], length
 	for offset := int64(0); offset < length; offset += relayLength {
 		block := s.relay[:min(length-offset, relayLength)]
 		if err := readBody(body, block, objectOffset+offset); err != nil {
@@ -82,28 +83,41 @@ func (s *spool) replaceContent(body io.Reader, objectOffset, length int64) error
 	return nil
 }
 
+// readBlocks fills data with the verified bytes from start on. Both of its ends are boundaries of blocks.
+func (s *spool) readBlocks(data []byte, start int64) error {
+	if _, err := s.file.ReadAt(data, start); err != nil {
+		return wrapSpoolError(err)
+	}
+	for block := range slices.Chunk(data, relayLength) {
+		if crc64nvme.Checksum(block) != s.checksums[start/relayLength] {
+			return wrapSpoolError(fmt.Errorf("the block at offset %d fails its checksum", start))
+		}
+		start += relayLength
+	}
+	return nil
+}
+
 // readBlock returns the verified bytes from offset to the end of its block, in the relay buffer.
 func (s *spool) readBlock(offset int64) ([]byte, error) {
 	start := offset / relayLength * relayLength
 	block := s.relay[:min(s.length-start, relayLength)]
-	if _, err := s.file.ReadAt(block, start); err != nil {
-		return nil, wrapSpoolError(err)
-	}
-	if crc64nvme.Checksum(block) != s.checksums[offset/relayLength] {
-		return nil, wrapSpoolError(fmt.Errorf("the block at offset %d fails its checksum", start))
-	}
-	return block[offset-start:], nil
+	return block[offset-start:], s.readBlocks(block, start)
 }
 
-// Read implements io.Reader.
-func (s *spool) Read(data []byte) (int, error) {
-	if s.readOffset == s.length {
-		return 0, io.EOF
+// readRange fills data with the verified bytes from offset on. Only the blocks that it covers in part pass through the relay buffer.
+func (s *spool) readRange(data []byte, offset int64) (err error) {
+	for len(data) > 0 && err == nil {
+		count := len(data) / relayLength * relayLength
+		if count > 0 && offset%relayLength == 0 {
+			err = s.readBlocks(data[:count], offset)
+		} else {
+			var block []byte
+			block, err = s.readBlock(offset)
+			count = copy(data, block)
+		}
+		data, offset = data[count:], offset+int64(count)
 	}
-	block, err := s.readBlock(s.readOffset)
-	count := copy(data, block)
-	s.readOffset += int64(count)
-	return count, err
+	return err
 }
 
 // WriteRange implements object.Body.

@@ -14,15 +14,22 @@ import (
 // maxCachedRange bounds the ranges that use a StripeCache. A longer one would only displace tiles.
 const maxCachedRange = 8 << 20
 
-// StripeID identifies the bytes of a stripe, which never change.
+// StripeID identifies the bytes of a stripe, which never change. Inside this package it may cover the stripes of a span.
 type StripeID struct {
 	Version        protocol.VersionID
 	ObjectChecksum uint64
 	Offset, Length int64
 }
 
-func getStripeID(version protocol.VersionID, marker *protocol.Marker, stripe *erasure.Stripe) StripeID {
-	return StripeID{version, marker.Checksum, stripe.ObjectOffset, int64(stripe.Length)}
+func getStripeID(version protocol.VersionID, marker *protocol.Marker, span *erasure.Span) StripeID {
+	return StripeID{version, marker.Checksum, span.ObjectOffset, int64(span.Length)}
+}
+
+// selectStripe returns the ID of one stripe of the span that id covers.
+func (id StripeID) selectStripe(stripeIndex int) StripeID {
+	start := int64(stripeIndex) * erasure.MaxStripeLength
+	id.Offset, id.Length = id.Offset+start, min(id.Length-start, erasure.MaxStripeLength)
+	return id
 }
 
 // ChunkStore keeps verified data chunks, and may drop any.
@@ -43,7 +50,7 @@ type StripeCache struct {
 
 // flightID identifies a fetch in progress.
 type flightID struct {
-	stripe  StripeID
+	span    StripeID
 	indexes protocol.SlotSet
 }
 
@@ -59,6 +66,25 @@ func NewStripeCache(store ChunkStore) *StripeCache {
 }
 
 func (c *StripeCache) acceptsRange(length int64) bool { return c != nil && length <= maxCachedRange }
+
+// copyRun reports whether it could fill run with cached chunks.
+func (c *StripeCache) copyRun(run []byte, span StripeID, index protocol.Slot) bool {
+	for stripeIndex := 0; len(run) > 0; stripeIndex++ {
+		chunk := c.store.RetainChunk(span.selectStripe(stripeIndex), index)
+		if chunk == nil {
+			return false
+		}
+		run = run[copy(run, chunk.GetBytes()):]
+		chunk.Release()
+	}
+	return true
+}
+
+func (c *StripeCache) insertRun(run []byte, span StripeID, index protocol.Slot) {
+	for stripeIndex := 0; stripeIndex*erasure.MaxChunkLength < len(run); stripeIndex++ {
+		c.store.InsertChunk(span.selectStripe(stripeIndex), index, erasure.GetChunk(run, stripeIndex))
+	}
+}
 
 // joinFlight returns the fetch in progress. If the caller isLeader, it fetches, and must call endFlight.
 func (c *StripeCache) joinFlight(id flightID) (_ *flight, isLeader bool) {
@@ -97,17 +123,18 @@ func (c *StripeCache) OpenRange(account Account, state *protocol.State, offset, 
 	r := &CachedRange{account: account, marker: state.Marker, offset: offset, length: length}
 	layout, size := erasure.NewLayout(state.Marker), 0
 	for end := offset + length; offset < end; {
-		stripe, _ := layout.FindStripe(offset)
-		start := int(offset - stripe.ObjectOffset)
-		chunk := c.store.RetainChunk(getStripeID(state.ID.Version.ID, state.Marker, &stripe), protocol.Slot(start/stripe.ChunkLength))
+		block := layout.FindBlock(offset)
+		start := int(offset - block.ObjectOffset)
+		index, runOffset := protocol.Slot(start/block.RunLength), start%block.RunLength
+		chunk := c.store.RetainChunk(getStripeID(state.ID.Version.ID, state.Marker, &block).selectStripe(runOffset/erasure.MaxChunkLength), index)
 		if chunk == nil {
 			r.Close()
 			return nil
 		}
-		piece := chunk.GetBytes()[start%stripe.ChunkLength:]
-		piece = piece[:min(len(piece), stripe.Length-start, int(end-offset))]
+		piece := chunk.GetBytes()[runOffset%erasure.MaxChunkLength:]
+		piece = piece[:min(len(piece), block.Length-start, int(end-offset))]
 		r.chunks, r.pieces = append(r.chunks, chunk), append(r.pieces, piece)
-		offset, size = offset+int64(len(piece)), size+stripe.ChunkLength
+		offset, size = offset+int64(len(piece)), size+len(chunk.GetBytes())
 	}
 	if !account.pin(size) {
 		r.Close()

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// MaxWindowLength bounds StreamWindow.Length.
-	MaxWindowLength = 1 << 20
+	// MaxWindowLength bounds StreamWindow.Length. Servers of format 3 accept half of it, which only the runs of blocks exceed.
+	MaxWindowLength = 2 << 20
 	// StreamDataOverhead is the length of an encoded StreamData without its Data.
 	StreamDataOverhead = 2
 	// StreamIdleTimeout is how long a server keeps a stream that gets no window.

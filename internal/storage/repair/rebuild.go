@@ -199,7 +199,8 @@ func (r *rebuilder) appendPieceCalls(calls []spanCall) []spanCall {
 	marker := &protocol.Marker{Size: r.State.Marker.Size, Seed: r.State.Marker.Seed, Parts: r.State.Marker.Parts}
 	for stripe, exists := r.layout.FindStripeInFragment(r.offset); exists; stripe, exists = r.layout.GetNextStripe(stripe) {
 		length := stripe.GetStoredLength()
-		if stripe.FragmentOffset+int64(length) > r.offset+maxPieceLength {
+		// A piece ends with a block, so that each run is contiguous on the disk.
+		if block := r.layout.GetBlocks(stripe, 1); stripe.StartsBlock() && block.FragmentOffset+int64(block.GetStoredLength()) > r.offset+maxPieceLength {
 			break
 		}
 		if stripe.FragmentOffset == r.offset || calls[len(calls)-1].Length+length > maxSpanLength {

@@ -60,7 +60,7 @@ func (r *rebuilder) appendStripes(piece []byte, end int64, grant *background.Gra
 	if r.VerifyOnly {
 		needed = protocol.AllSlots
 	}
-	var queue []*fetch.StripeFetch
+	var queue []*fetch.SpanFetch
 	for next, hasNext := r.layout.FindStripeInFragment(r.offset); ; queue = queue[1:] {
 		for ; err == nil && hasNext && next.FragmentOffset < end && len(queue) < maxFetchedStripes; next, hasNext = r.layout.GetNextStripe(next) {
 			queue = append(queue, s.fetcher.StartStripe(next, needed))
@@ -78,9 +78,9 @@ func (r *rebuilder) appendStripes(piece []byte, end int64, grant *background.Gra
 	}
 }
 
-func (s *rebuildSources) waitForStripe(ctx context.Context, stripe *fetch.StripeFetch, grant *background.Grant) error {
+func (s *rebuildSources) waitForStripe(ctx context.Context, stripe *fetch.SpanFetch, grant *background.Grant) error {
 	// A failure of the first stripe wastes no work, and is left to the next pass of repair.
-	fetchErr := stripe.Wait(ctx, stripe.Stripe.FragmentOffset != 0)
+	fetchErr := stripe.Wait(ctx, stripe.Span.FragmentOffset != 0)
 	byteCount := s.fetcher.TakeFetchedBytes()
 	s.service.metrics.fetchedBytes.Add(int64(byteCount))
 	if err := grant.ChargeBytes(ctx, byteCount+int(s.requestCount.Swap(0))*requestCost); err != nil {

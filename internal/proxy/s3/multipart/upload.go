@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/s3api/checksum"
 	"ecstore/internal/s3api/metadata"
@@ -84,10 +85,10 @@ func parseKey(key string) (upload Upload, err error) {
 }
 
 // NewPartRequest returns the key and identity under which a part is stored.
-func (u Upload) NewPartRequest(number int, now time.Time) object.PutRequest {
+func (u Upload) NewPartRequest(record Record, number int, now time.Time) object.PutRequest {
 	return object.PutRequest{
 		Key: u.formatPartKey(number), Headers: metadata.Headers{LastModified: now}.Encode(),
-		Part: object.PartIdentity{UploadSeed: binary.BigEndian.Uint64(u.ID[8:]), Number: number},
+		Part: object.PartIdentity{UploadSeed: binary.BigEndian.Uint64(u.ID[8:]), Number: number, HasBlocks: record.hasBlocks},
 	}
 }
 
@@ -98,13 +99,19 @@ type Record struct {
 	Tags        string
 	Algorithm   checksum.Algorithm
 	IsComposite bool
+	// hasBlocks is fixed at the creation, because the attempts to complete an upload share one version, and so one layout.
+	hasBlocks bool
 }
 
 // GetChecksumType returns the value of x-amz-checksum-type.
 func (r Record) GetChecksumType() string { return metadata.FormatChecksumType(r.IsComposite) }
 
-// The attributes of a record are: version(1) algorithm(1) isComposite(1).
-const recordVersion = 1
+// The attributes of a record are: version(1) algorithm(1) isComposite(1). The parts of an upload with
+// blockRecordVersion have blocks, which needs cluster version 4.
+const (
+	recordVersion = 1 + iota
+	blockRecordVersion
+)
 
 // CreateUpload starts an upload to the store key objectKey.
 func CreateUpload(store object.Store, objectKey string, record Record) (Upload, error) {
@@ -112,6 +119,9 @@ func CreateUpload(store object.Store, objectKey string, record Record) (Upload, 
 	binary.BigEndian.PutUint64(upload.ID[:], uint64(record.Headers.LastModified.UnixMilli()))
 	rand.Read(upload.ID[8:])
 	attributes := []byte{recordVersion, byte(record.Algorithm), 0}
+	if store.GetClusterVersion() >= format.Version4 {
+		attributes[0] = blockRecordVersion
+	}
 	if record.IsComposite {
 		attributes[2] = 1
 	}
@@ -131,9 +141,12 @@ func (u Upload) GetRecord(store object.Store) (Record, error) {
 		return Record{}, err
 	}
 	attributes := result.Attributes
-	if len(attributes) != 3 || attributes[0] != recordVersion || !checksum.Algorithm(attributes[1]).IsValid() {
+	if len(attributes) != 3 || attributes[0] < recordVersion || attributes[0] > blockRecordVersion || !checksum.Algorithm(attributes[1]).IsValid() {
 		return Record{}, metadata.ErrCorrupt
 	}
 	headers, err := metadata.DecodeHeaders(result.Headers)
-	return Record{Headers: headers, Tags: object.GetRecordTags(result.Info), Algorithm: checksum.Algorithm(attributes[1]), IsComposite: attributes[2] == 1}, err
+	return Record{
+		Headers: headers, Tags: object.GetRecordTags(result.Info), Algorithm: checksum.Algorithm(attributes[1]), IsComposite: attributes[2] == 1,
+		hasBlocks: attributes[0] == blockRecordVersion,
+	}, err
 }

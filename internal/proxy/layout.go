@@ -1,0 +1,26 @@
+package proxy
+
+import (
+	"math/rand/v2"
+
+	"ecstore/internal/erasure"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+// buildMarker returns the marker of request, with the fields that determine its erasure.Layout.
+func (p *Proxy) buildMarker(request *object.PutRequest) *protocol.Marker {
+	part := request.Part
+	if part.Number == 0 {
+		// A single stripe has the same order of bytes in both layouts.
+		part.UploadSeed, part.HasBlocks = rand.Uint64(), request.Size > erasure.MaxStripeLength && p.usesFormat4()
+	}
+	marker, number := &protocol.Marker{Size: request.Size, Seed: part.UploadSeed}, uint32(part.Number)
+	if part.HasBlocks {
+		number |= protocol.BlockLayoutFlag
+	}
+	if number != 0 {
+		marker.Parts = []protocol.PartRun{{FirstNumber: number, Count: 1, Size: request.Size}}
+	}
+	return marker
+}
