@@ -5,17 +5,21 @@ package cpuload
 import (
 	"context"
 	"math"
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// sampleInterval covers ten of the ticks in which the kernel reports idle time.
-	sampleInterval = 100 * time.Millisecond
+	// /proc/stat has the idle time in these columns after the name of a processor, in units of tickDuration.
+	idleColumn, iowaitColumn = 3, 4
+	tickDuration             = 10 * time.Millisecond
+	sampleInterval           = 15 * tickDuration
 	// A process that uses less than minProcessorShare of one processor cannot relieve its machine. It therefore skips
 	// the machine's counters, which many small processes on one machine would spend much time on.
 	minProcessorShare = 0.05
@@ -29,7 +33,7 @@ var (
 	isStarted   atomic.Bool
 )
 
-// GetUtilization returns the busy share of the processors in the last 100 ms or so, from 0 to 1. It is the higher of two shares:
+// GetUtilization returns the busy share of the processors in the last 300 ms or so, from 0 to 1. It is the higher of two shares:
 // that of this process in its GOMAXPROCS, and that of all processes in the processors which this one may use. It is 0 before
 // Start, and at first after a pause in the calls. It costs two loads from memory.
 func GetUtilization() float64 {
@@ -47,10 +51,13 @@ func GetUtilization() float64 {
 func Start(ctx context.Context) {
 	isStarted.Store(true)
 	go func() {
+		var stat statReader
+		stat.file, _ = os.Open("/proc/stat")
+		defer stat.file.Close()
 		for {
 			select {
 			case <-requests:
-				sampleWhileRequested(ctx)
+				sampleWhileRequested(ctx, &stat)
 			case <-ctx.Done():
 				return
 			}
@@ -58,14 +65,14 @@ func Start(ctx context.Context) {
 	}()
 }
 
-func sampleWhileRequested(ctx context.Context) {
+func sampleWhileRequested(ctx context.Context, stat *statReader) {
 	defer utilizationBits.Store(0)
 	previous, utilization := readProcessCounters(), 0.0
 	for isRequested.Swap(false) && ctx.Err() == nil {
 		time.Sleep(sampleInterval)
 		current := readProcessCounters()
 		if current.getProcessorsUsed(previous) >= minProcessorShare {
-			current.addMachineCounters()
+			stat.addIdleTime(&current)
 		}
 		// The mean with the last value damps the feedback through the batch sizes.
 		utilization = (utilization + current.getUtilization(previous, runtime.GOMAXPROCS(0))) / 2
@@ -74,44 +81,73 @@ func sampleWhileRequested(ctx context.Context) {
 	}
 }
 
-// counters holds cumulative times, in seconds.
+// counters holds cumulative times.
 type counters struct {
-	readTime       time.Time
-	processSeconds float64
-	// machineSeconds and idleSeconds are sums over the allowed processors, or 0 if they were not read.
-	machineSeconds, idleSeconds float64
+	readTime    time.Time
+	processTime time.Duration
+	// idleTime is the sum over the processorCount allowed processors. It is 0 if it was not read.
+	idleTime       time.Duration
+	processorCount int
 }
 
 func readProcessCounters() counters {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // The clock always exists.
-	return counters{readTime: time.Now(), processSeconds: time.Duration(used.Nano()).Seconds()}
+	return counters{readTime: time.Now(), processTime: time.Duration(used.Nano())}
 }
 
-// addMachineCounters does nothing without /proc, which leaves the share of the process.
-func (c *counters) addMachineCounters() {
+// statReader reads /proc/stat. A general parser of that file takes ten times as long as the kernel needs to produce it.
+type statReader struct {
+	// file is nil without /proc, which leaves the share of the process.
+	file   *os.File
+	buffer []byte
+}
+
+func (r *statReader) addIdleTime(c *counters) {
 	var allowed unix.CPUSet
-	files, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+	if r.file == nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return
 	}
-	stat, _ := files.Stat() // An error leaves no processor in stat.
-	for index, times := range stat.CPU {
-		if allowed.IsSet(int(index)) {
-			c.idleSeconds += times.Idle + times.Iowait
-			c.machineSeconds += times.User + times.Nice + times.System + times.Idle + times.Iowait + times.IRQ + times.SoftIRQ + times.Steal
+	count, _ := r.file.ReadAt(r.buffer, 0) // An error leaves no line.
+	for count == len(r.buffer) {
+		r.buffer = make([]byte, 2*count+4096)
+		count, _ = r.file.ReadAt(r.buffer, 0)
+	}
+	c.idleTime, c.processorCount = sumIdleTime(string(r.buffer[:count]), &allowed)
+}
+
+// sumIdleTime adds up the times without work, and those of waiting for a disk, in the text of /proc/stat.
+func sumIdleTime(text string, allowed *unix.CPUSet) (idleTime time.Duration, processorCount int) {
+	for line := range strings.Lines(text) {
+		line, isProcessor := strings.CutPrefix(line, "cpu")
+		if !isProcessor {
+			break
+		}
+		number, line, _ := strings.Cut(line, " ")
+		if index, err := strconv.Atoi(number); err != nil || !allowed.IsSet(index) {
+			continue
+		}
+		processorCount++
+		for column := range iowaitColumn + 1 {
+			number, line, _ = strings.Cut(line, " ")
+			if column >= idleColumn {
+				ticks, _ := strconv.ParseInt(number, 10, 64)
+				idleTime += time.Duration(ticks) * tickDuration
+			}
 		}
 	}
+	return idleTime, processorCount
 }
 
 func (c counters) getProcessorsUsed(previous counters) float64 {
-	return (c.processSeconds - previous.processSeconds) / c.readTime.Sub(previous.readTime).Seconds()
+	return float64(c.processTime-previous.processTime) / float64(c.readTime.Sub(previous.readTime))
 }
 
-func (c counters) getUtilization(previous counters, processorCount int) float64 {
-	utilization := c.getProcessorsUsed(previous) / float64(processorCount)
-	if previous.machineSeconds != 0 && c.machineSeconds > previous.machineSeconds {
-		utilization = max(utilization, 1-(c.idleSeconds-previous.idleSeconds)/(c.machineSeconds-previous.machineSeconds))
+func (c counters) getUtilization(previous counters, maxProcessorCount int) float64 {
+	utilization := c.getProcessorsUsed(previous) / float64(maxProcessorCount)
+	if previous.idleTime != 0 && c.processorCount == previous.processorCount {
+		idleProcessors := float64(c.idleTime-previous.idleTime) / float64(c.readTime.Sub(previous.readTime))
+		utilization = max(utilization, 1-idleProcessors/float64(c.processorCount))
 	}
 	return min(utilization, 1)
 }

@@ -1,24 +1,28 @@
 package cpuload
 
 import (
+	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestUtilizationIsThatOfTheBusierOfProcessAndMachine(t *testing.T) {
 	start := time.Now()
-	previous := counters{start, 10, 100, 50}
+	const second = time.Second
+	previous := counters{start, 10 * second, 50 * second, 32}
 	for name, test := range map[string]struct {
 		current  counters
 		expected float64
 	}{
-		"busy process":        {counters{start.Add(time.Second), 13, 132, 78}, 0.75},
-		"busy machine":        {counters{start.Add(time.Second), 11, 132, 54}, 0.875},
-		"no machine counters": {counters{start.Add(time.Second), 11, 0, 0}, 0.25},
-		"system calls":        {counters{start.Add(time.Second), 15, 132, 77}, 1},
+		"busy process":        {counters{start.Add(second), 13 * second, 78 * second, 32}, 0.75},
+		"busy machine":        {counters{start.Add(second), 11 * second, 54 * second, 32}, 0.875},
+		"no machine counters": {counters{start.Add(second), 11 * second, 0, 0}, 0.25},
+		"new affinity":        {counters{start.Add(second), 11 * second, 5 * second, 2}, 0.25},
+		"system calls":        {counters{start.Add(second), 15 * second, 77 * second, 32}, 1},
 	} {
 		require.InDelta(t, test.expected, test.current.getUtilization(previous, 4), 1e-9, name)
 	}
@@ -38,8 +42,18 @@ func TestSamplingFollowsTheRequests(t *testing.T) {
 	require.Eventually(t, func() bool { return utilizationBits.Load() == 0 }, time.Minute, time.Millisecond)
 }
 
-func TestMachineCountersAreRead(t *testing.T) {
+func TestIdleTimeIsThatOfTheAllowedProcessors(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(0)
+	allowed.Set(12)
+	idleTime, processorCount := sumIdleTime("cpu  9 9 9 999 99 9\ncpu0 1 2 3 100 10 5\ncpu1 1 2 3 200 20 5\ncpu12 1 2 3 400 40 5\nintr 1 2 3 4 5\n", &allowed)
+	require.Equal(t, 550*tickDuration, idleTime)
+	require.Equal(t, 2, processorCount)
+
+	file, err := os.Open("/proc/stat")
+	require.NoError(t, err)
+	defer file.Close()
 	var current counters
-	current.addMachineCounters()
-	require.Greater(t, current.machineSeconds, current.idleSeconds)
+	(&statReader{file: file}).addIdleTime(&current)
+	require.Positive(t, current.processorCount)
 }
