@@ -14,9 +14,14 @@ import (
 	"ecstore/internal/erasure"
 )
 
-// flipBit damages the data chunk with the given stripe and slot of an object in partition 0.
+// flipBit damages the data chunk with the given stripe and slot in the first block of an object in partition 0.
 func (c *cluster) flipBit(content Content, stripe, slot int) {
-	pattern := content.generateBytes(Range{int64(stripe*erasure.MaxStripeLength + slot*erasure.MaxChunkLength), 64})
+	blockLength := min(content.Size, erasure.MaxBlockLength)
+	if content.IsMultipart {
+		blockLength = min(blockLength, partSize)
+	}
+	runLength := (blockLength + dataFragmentCount - 1) / dataFragmentCount
+	pattern := content.generateBytes(Range{int64(slot)*runLength + int64(stripe*erasure.MaxChunkLength), 64})
 	flipCount := 0
 	require.NoError(c.t, filepath.WalkDir(c.GetProcess(c.listHolders(0)[slot]).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path) // Directories and removed files have no fragment.

@@ -102,7 +102,7 @@ func TestCorruptChunksInDifferentStripesAreRepaired(t *testing.T) {
 			c.waitForRepair()
 			damaged := c.getHolders(key)[:damagedServerCount]
 			for slot, s := range damaged {
-				require.True(t, flipBit(t, s.disk, storePath, c.objects[key][slot*(erasure.MaxStripeLength+erasure.MaxChunkLength):][:100]))
+				require.True(t, flipBit(t, s.disk, storePath, c.objects[key][(slot*damagedServerCount+slot)*erasure.MaxChunkLength:][:100]))
 			}
 			// A download skips the chunks of a slow server. findDamage reports to t, so it must run in this goroutine.
 			deadline := time.Now().Add(waitTimeout)

@@ -473,12 +473,12 @@ func TestInterruptedCommitOfCorruptVersionIsNotFinished(t *testing.T) {
 			for _, s := range holders {
 				require.NoError(t, s.server.Barrier())
 			}
-			chunkLength := min(size, erasure.MaxStripeLength) / protocol.DataFragmentCount
+			runLength := size / protocol.DataFragmentCount
 			for index := range protocol.Slot(5) {
 				// A handoff may have made a second copy of the fragment.
 				for _, s := range holders {
 					if state := getState(t, s, key); state.GetHeld(unfinished.ID).Contains(index) {
-						require.True(t, flipBit(t, s.disk, storePath, data[int(index)*chunkLength:][:100]))
+						require.True(t, flipBit(t, s.disk, storePath, data[int(index)*runLength:][:100]))
 					}
 				}
 			}
