@@ -39,7 +39,7 @@ const (
 	// An idle store seals a log segment that has 1/idleSealDivisor of its size in live bytes, so that its large records move.
 	idleSealDivisor = 32
 
-	// While clients read the hard disk, its compaction pauses for yieldFactor times as long as it has worked, up to maxYieldDuration.
+	// While clients read the hard disk, its compaction or scrub pauses for yieldFactor times as long as it has worked, up to maxYieldDuration.
 	yieldFactor      = 3
 	minWorkDuration  = 50 * time.Millisecond
 	maxYieldDuration = time.Second
@@ -198,10 +198,10 @@ type readYielder struct {
 }
 
 // yieldToReads does not pause while the disk lacks its headroom, because the mover then waits for the compaction.
-func (y *readYielder) yieldToReads(b *bulkTier) {
-	s := b.store
+func (y *readYielder) yieldToReads(t *tier) {
+	s, b := t.store, t.store.bulk
 	workDuration := s.getUptime() - y.workStart
-	if workDuration < minWorkDuration {
+	if !t.isBulk() || workDuration < minWorkDuration {
 		return
 	}
 	if y.workStart != 0 && y.readCount != b.readCount.Load() && !b.capacity.disk.Load().isLow {

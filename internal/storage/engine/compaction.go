@@ -93,9 +93,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 		if c.store.isClosed.Load() {
 			return ErrClosed
 		}
-		if g.tier.isBulk() {
-			c.yielder.yieldToReads(c.store.bulk)
-		}
+		c.yielder.yieldToReads(g.tier)
 		header, group, isFound, err := reader.ReadGroup(offset)
 		if err != nil {
 			// As a corrupt segment, an unreadable one is postponed, and so does not block the others.

@@ -50,6 +50,8 @@ type segment struct {
 	retired       retiredBytes
 	// nextCompaction postpones another attempt after compaction has left live records behind.
 	nextCompaction time.Duration
+	// tally is set while a scrub reads the segment.
+	tally *recordTally
 	// readers has the location of the record that each FragmentReader has open in the segment.
 	readers map[*FragmentReader]protocol.Location
 }

@@ -43,11 +43,14 @@ func (a *spaceAccount) tryUnregisterSegment(g *segment) bool {
 }
 
 func (a *spaceAccount) addLiveRecord(location protocol.Location) {
-	a.adjustLiveBytes(a.store.segments.byID[location.Segment], int64(location.Length))
+	g := a.store.segments.byID[location.Segment]
+	g.tally.countRecord(location, true)
+	a.adjustLiveBytes(g, int64(location.Length))
 }
 
 func (a *spaceAccount) removeLiveRecord(location protocol.Location) {
 	if g := a.store.segments.byID[location.Segment]; g != nil {
+		g.tally.countRecord(location, false)
 		a.adjustLiveBytes(g, -int64(location.Length))
 	}
 }

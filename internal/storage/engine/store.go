@@ -66,6 +66,9 @@ type Store struct {
 	lastBlobID         atomic.Uint64
 	counters           counters
 
+	// scrubMutex is held for a whole scrub, because a segment has one recordTally.
+	scrubMutex sync.Mutex
+
 	isClosed   atomic.Bool
 	closing    chan struct{}
 	background sync.WaitGroup

@@ -149,19 +149,19 @@ func (w *watchdog) markIfMissing(item *Item, fragment *protocol.Fragment) error 
 	if w.store.isClosed.Load() {
 		return ErrClosed
 	}
-	isMissing, err := w.hasMissingRecord(fragment.Location)
+	isMissing, err := w.store.hasRecord(fragment.Location, w.store.space.isMissing)
 	if !isMissing {
 		return err
 	}
 	return w.store.MarkDamaged(item.Key, fragment, fmt.Errorf("%w: a segment is missing or truncated", ErrCorrupt))
 }
 
-func (w *watchdog) hasMissingRecord(location protocol.Location) (bool, error) {
-	s := w.store
+// hasRecord reports whether the fragment at location has a record for which isMatch, which is called under Store.mutex, is true.
+func (s *Store) hasRecord(location protocol.Location, isMatch func(record protocol.Location) bool) (bool, error) {
 	if !logrecord.IsBlobLocation(location) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.space.isMissing(location), nil
+		return isMatch(location), nil
 	}
 	b, err := s.copyBlob(logrecord.BlobID(location.Segment))
 	if b.composition.Length != 0 {
@@ -169,8 +169,8 @@ func (w *watchdog) hasMissingRecord(location protocol.Location) (bool, error) {
 		b.extents = append(b.extents, logrecord.Extent{Location: b.composition})
 	}
 	for _, e := range b.extents {
-		if isMissing, err := w.hasMissingRecord(e.Location); isMissing || err != nil {
-			return isMissing, err
+		if isFound, err := s.hasRecord(e.Location, isMatch); isFound || err != nil {
+			return isFound, err
 		}
 	}
 	return false, err

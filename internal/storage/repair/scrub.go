@@ -33,13 +33,13 @@ type scrubState struct {
 	started         time.Time
 	age, ageUpdated time.Duration
 	isRunning       bool
-	nextKey         string
+	cursor          string
 }
 
 func (s *Service) loadScrubState() (state scrubState, err error) {
 	err = s.decodeRecord(scrubRecord, func(r *wire.Reader) {
 		state.generation, state.completed, state.started = r.ReadUvarint(), r.ReadUvarint(), time.Unix(r.ReadSize(), 0)
-		state.isRunning, state.nextKey = r.ReadBool(), r.ReadString(wire.MaxKeyLength)
+		state.isRunning, state.cursor = r.ReadBool(), r.ReadString(wire.MaxKeyLength)
 	})
 	if err != nil {
 		return scrubState{}, err
@@ -57,7 +57,7 @@ func (state *scrubState) updateAge(uptime time.Duration) {
 	state.age, state.ageUpdated = state.age+uptime-state.ageUpdated, uptime
 }
 
-// startIfDue begins a scrub from the first key, if one is requested or the period has passed.
+// startIfDue begins a scrub from the beginning, if one is requested or the period has passed.
 func (state *scrubState) startIfDue(requested uint64, uptime time.Duration) {
 	state.updateAge(uptime)
 	if requested != state.generation || !state.isRunning && state.age >= scrubPeriod {
@@ -70,7 +70,7 @@ func (s *Service) saveScrubState(state *scrubState) {
 	value := codec.AppendUvarint(codec.AppendUvarint(nil, state.generation), state.completed)
 	value = codec.AppendBool(codec.AppendUvarint(value, uint64(max(state.started.Unix(), 0))), state.isRunning)
 	state.updateAge(s.Server.Now().Uptime)
-	err := s.putRecord(scrubRecord, codec.AppendString(value, state.nextKey))
+	err := s.putRecord(scrubRecord, codec.AppendString(value, state.cursor))
 	if err == nil {
 		err = s.putRecord(scrubAgeRecord, codec.AppendUvarint(nil, uint64(state.age)))
 	}
@@ -102,7 +102,7 @@ func (s *Service) runScrubs() {
 		}
 		switch err := s.scrubStore(&state); {
 		case err == nil:
-			state.completed, state.isRunning, state.nextKey, delay = state.generation, false, "", 0
+			state.completed, state.isRunning, state.cursor, delay = state.generation, false, "", 0
 			s.saveScrubState(&state)
 			s.metrics.scrubGeneration.Store(state.completed)
 		case errors.Is(err, errScrubRequested):
@@ -129,11 +129,11 @@ func (s *Service) scrubStore(state *scrubState) error {
 	s.metrics.isScrubbing.Store(true)
 	defer s.metrics.isScrubbing.Store(false)
 	return s.store.Scrub(s.ctx, engine.ScrubOptions{
-		Start: state.nextKey,
-		Pace: func(key string, byteCount int) error {
+		Start: state.cursor,
+		Pace: func(cursor string, byteCount int) error {
 			s.metrics.scrubbedBytes.Add(int64(byteCount))
 			s.metrics.scrubProgressBytes.Add(int64(byteCount))
-			state.nextKey = key
+			state.cursor = cursor
 			if time.Since(saved) > scrubSaveInterval {
 				saved = time.Now()
 				s.saveScrubState(state)
