@@ -2,7 +2,9 @@ package wire
 
 import (
 	"slices"
+	"strings"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
@@ -47,29 +49,39 @@ func appendMarker(buffer []byte, marker *protocol.Marker) []byte {
 // readMarker reverses appendMarker. The sizes of the parts of the result add up to its size. It
 // returns previous, which may be nil, instead of allocating an equal marker.
 func (r *Reader) readMarker(previous *protocol.Marker) *protocol.Marker {
+	var marker protocol.Marker
+	if !r.readAliasedMarker(&marker) {
+		return nil
+	}
+	if p := previous; p != nil && p.Deleted == marker.Deleted && p.Size == marker.Size && p.Checksum == marker.Checksum && p.Seed == marker.Seed &&
+		slices.Equal(p.Parts, marker.Parts) && p.Attributes == marker.Attributes && p.Holders == marker.Holders && slices.Equal(p.Ancestors, marker.Ancestors) {
+		return previous
+	}
+	marker.Attributes = strings.Clone(marker.Attributes)
+	return new(marker)
+}
+
+// readAliasedMarker reports whether a marker is present, and then overwrites marker, whose Attributes alias the buffer.
+func (r *Reader) readAliasedMarker(marker *protocol.Marker) (isPresent bool) {
 	var ancestors []uint64
 	if r.SkipByte(markerHasAncestors) {
 		for range r.ReadEnum("ancestor_count", protocol.MaxAncestors) {
 			ancestors = append(ancestors, r.ReadUint64())
 		}
 	}
-	switch r.ReadEnum("marker_form", markerLive) {
-	case markerAbsent:
-		return nil
-	case markerTombstone:
-		return &protocol.Marker{Deleted: true, Ancestors: ancestors}
+	form := r.ReadEnum("marker_form", markerLive)
+	if form == markerAbsent {
+		return false
 	}
-	marker := protocol.Marker{Size: int64(r.ReadBounded("object_size", maxObjectSize)), Ancestors: ancestors}
-	marker.Checksum, marker.Seed = r.ReadUint64(), r.ReadUint64()
-	marker.Parts = r.readParts(marker.Size)
-	attributes := r.ReadBytes(MaxValueLength)
-	r.readHolders(&marker.Holders)
-	if p := previous; p != nil && !p.Deleted && p.Size == marker.Size && p.Checksum == marker.Checksum && p.Seed == marker.Seed &&
-		slices.Equal(p.Parts, marker.Parts) && p.Attributes == string(attributes) && p.Holders == marker.Holders && slices.Equal(p.Ancestors, ancestors) {
-		return previous
+	*marker = protocol.Marker{}
+	marker.Deleted, marker.Ancestors = form == markerTombstone, ancestors
+	if form == markerLive {
+		marker.Size, marker.Checksum, marker.Seed = int64(r.ReadBounded("object_size", maxObjectSize)), r.ReadUint64(), r.ReadUint64()
+		marker.Parts = r.readParts(marker.Size)
+		marker.Attributes = buffer.AliasString(r.ReadBytes(MaxValueLength))
+		r.readHolders(&marker.Holders)
 	}
-	marker.Attributes = string(attributes)
-	return new(marker)
+	return true
 }
 
 func (r *Reader) readParts(objectSize int64) []protocol.PartRun {

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/codec"
 	"ecstore/internal/protocol"
 )
@@ -155,6 +156,17 @@ func (r *Reader) readStateInto(state, previous *protocol.State) {
 		} else {
 			state.Values[register] = string(value)
 		}
+	}
+}
+
+// readAliasedStateInto is readStateInto without an allocation: the strings alias the buffer, and a marker overwrites marker.
+func (r *Reader) readAliasedStateInto(state *protocol.State, marker *protocol.Marker) {
+	r.readStateIDInto(&state.ID)
+	if r.readAliasedMarker(marker) {
+		state.Marker = marker
+	}
+	for register := range state.Values {
+		state.Values[register] = buffer.AliasString(r.ReadBytes(MaxValueLength))
 	}
 }
 
