@@ -7,6 +7,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 )
 
 // maxHeldBytes bounds the memory of the held requests. Beyond it, a request is answered at once.
@@ -87,7 +88,11 @@ func (s *Server) executeHeld(id protocol.PartitionID) {
 		q.heldBytes -= len(payload)
 	}
 	q.mutex.Unlock()
+	requests := s.beginBatch(nil)
+	defer requests.release()
 	for i, call := range batch.calls {
-		_ = s.handleRequest(call, batch.payloads[i], false, nil) // The payload has been decoded before.
+		summary, _ := wire.PeekRequest(batch.payloads[i]) // The payload has been decoded before.
+		requests.handleRequest(call, batch.payloads[i], new(s.store.ResolveKey(string(summary.Key))), false)
+		requests.endAdmission()
 	}
 }

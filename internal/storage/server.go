@@ -49,10 +49,10 @@ type Server struct {
 	joins        joinQueue
 	// admission is held shared from the admission of a change until the store has ordered it, and
 	// exclusively to publish a view or to begin a barrier.
-	admission        sync.RWMutex
-	committedReplies replyBatch
-	reservations     protocol.ReservationLog
-	tags             tagKeeper
+	admission    sync.RWMutex
+	committed    committedBatch
+	reservations protocol.ReservationLog
+	tags         tagKeeper
 
 	workers         *workerPool
 	hardDiskWorkers *workerPool
@@ -71,6 +71,7 @@ const laneCount = rpc.LaneRepair + 1
 func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
 	s.logger = cmp.Or(config.Store.Logger, slog.Default())
+	s.committed.server, s.committed.replies = s, &s.committed.storage
 	s.getWallTime = config.GetWallTime
 	if s.getWallTime == nil {
 		s.getWallTime = config.Faults.Now
@@ -91,7 +92,6 @@ func Open(config Config) (*Server, error) {
 	s.hardDiskWorkers = newWorkerPool(maxHardDiskWorkerCount, getWorkerLimits(), queuePolicy)
 	s.streams = newStreamTable(maxStreamCount, wire.StreamIdleTimeout)
 	s.verifications.entries = make(map[verificationID]*verification)
-	s.metrics.initialize(config.Store.Directory)
 	s.startCopyKeeper()
 	return s, nil
 }
@@ -136,17 +136,12 @@ func (s *Server) RegisterHandler(messageType wire.MessageType, handler rpc.Handl
 	}
 }
 
-// Handle implements rpc.Handler.
-func (s *Server) Handle(call rpc.Call, payload []byte) { s.handleMessage(call, payload, nil) }
-
-// handleMessage accepts a nil replies.
-func (s *Server) handleMessage(call rpc.Call, payload []byte, replies *rpc.ReplyBatch) {
+// handleOtherMessage takes any message but a wire.MessageRequest.
+func (s *Server) handleOtherMessage(call rpc.Call, payload []byte, replies *rpc.ReplyBatch) {
 	var err error
 	switch messageType := wire.GetMessageType(payload); messageType {
-	case wire.MessageRequest:
-		err = s.handleRequest(call, payload, true, replies)
 	case wire.MessagePing:
-		call.Reply((*pingEncoder)(s))
+		sendReply(replies, call, (*pingEncoder)(s))
 	case wire.MessageStreamWindow:
 		err = s.handleStreamWindow(call, payload)
 	case wire.MessageStreamClose:
@@ -161,10 +156,14 @@ func (s *Server) handleMessage(call rpc.Call, payload []byte, replies *rpc.Reply
 		}
 	}
 	if err != nil {
-		s.logWarning("rejected a message from "+call.ClientName(), "", err)
-		// A caller that expects another type of reply fails to decode this one, which ends its call too.
-		call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusFailed, Clock: s.Now()})))
+		s.rejectMessage(call, err)
 	}
+}
+
+func (s *Server) rejectMessage(call rpc.Call, cause error) {
+	s.logWarning("rejected a message from "+call.ClientName(), "", cause)
+	// A caller that expects another type of reply fails to decode this one, which ends its call too.
+	call.Reply(rpc.Bytes(wire.AppendReply(nil, &protocol.Reply{Status: protocol.StatusFailed, Clock: s.Now()})))
 }
 
 // pingEncoder is a Server as the encoder of its ping replies.

@@ -17,8 +17,8 @@ func TestSchedulingHeaderIsTransparentToDecoders(t *testing.T) {
 		scheduling, _ := GetScheduling(payload)
 		require.Equal(t, Scheduling{admission.PriorityListing, expected}, scheduling)
 		require.Equal(t, MessageRequest, GetMessageType(payload))
-		key, _, _, _ := PeekRequest(payload)
-		require.Equal(t, "key", string(key))
+		summary, _ := PeekRequest(payload)
+		require.Equal(t, "key", string(summary.Key))
 		var decoded protocol.Request
 		require.NoError(t, DecodeRequest(payload, &decoded))
 		require.Equal(t, request, decoded)

@@ -116,11 +116,15 @@ func FuzzPeekRequest(f *testing.F) {
 		f.Add(AppendRequest(nil, &request))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		key, _, kind, _ := PeekRequest(payload)
+		summary, isRequest := PeekRequest(payload)
 		var request protocol.Request
 		if DecodeRequest(payload, &request) == nil {
-			require.Equal(t, request.Key, string(key))
-			require.Equal(t, request.Kind, kind)
+			require.True(t, isRequest)
+			require.Equal(t, request.Key, string(summary.Key))
+			require.Equal(t, request.Partition, summary.Partition)
+			aliased, marker := protocol.Request{}, protocol.Marker{Size: 1, Attributes: "previous"}
+			require.NoError(t, DecodeAliasedRequest(payload, &aliased, &marker))
+			require.Equal(t, request, aliased)
 		}
 	})
 }
