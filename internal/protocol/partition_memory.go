@@ -38,6 +38,8 @@ type PartitionMemory struct {
 	registrations atomic.Pointer[[]Registration]
 	// withdrawnEpoch is the highest epoch in which the server must not count, or 0.
 	withdrawnEpoch atomic.Uint32
+	// feedHold is nil unless a change feed reads the partition.
+	feedHold atomic.Pointer[feedHold]
 }
 
 // RegisterReader is RegisterBoot for the Registrant of an admitted request, if it has one.

@@ -17,8 +17,9 @@ func (r *Recovery) reclaimTombstones(p *protocol.Partition) error {
 	}
 	records, more, err := r.host.ListReclaimable(0, highest, protocol.MaxScanEntries)
 	if !mutation.IsDisabled("tombstones are reclaimed only below the reclaim watermark") {
+		limit := r.host.GetMemory().GetReclaimLimit(p, r.host.Now().Uptime, r.timing)
 		records = slices.DeleteFunc(records, func(record protocol.Record) bool {
-			return record.GetReclaimTimestamp().Compare(p.Watermarks.Reclaim) > 0
+			return record.GetReclaimTimestamp().Compare(limit) > 0
 		})
 	}
 	if err != nil || len(records) == 0 {

@@ -37,6 +37,8 @@ const (
 	ClassPeerCopy
 	ClassPeerRead
 	ClassPeerScan
+	// ClassFeed lists changes for a proxy's reader of the change feed.
+	ClassFeed
 	classCount
 )
 
@@ -71,6 +73,7 @@ var policies = [classCount]classPolicy{
 	ClassPeerCopy:      {maxTasks: 64},
 	ClassPeerRead:      {maxTasks: 4},
 	ClassPeerScan:      {maxTasks: 16, scalesWithSlots: true},
+	ClassFeed:          {maxTasks: 16},
 }
 
 const (

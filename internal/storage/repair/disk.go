@@ -41,8 +41,10 @@ func (w *worker) GetMove() (protocol.Slot, bool) {
 	return slot, exists
 }
 
-func (w *worker) GetPosition() protocol.Position {
-	position := w.service.store.GetPosition()
+func (w *worker) GetPosition() protocol.Position { return w.service.getPosition() }
+
+func (s *Service) getPosition() protocol.Position {
+	position := s.store.GetPosition()
 	return protocol.Position{Boot: position.Boot, Sequence: uint64(position.Sequence)}
 }
 

@@ -40,6 +40,8 @@ type config struct {
 
 	// lacksHedgeBudget postpones the first hedge of every operation that begins as a read for as long as a proxy may.
 	lacksHedgeBudget bool
+	// hasFeed runs readers of the change feed in two proxies.
+	hasFeed bool
 
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool

@@ -51,6 +51,7 @@ func TestSeedsPass(t *testing.T) {
 		"write-back: spread a verified unfinished version", "read: succeeded with a third request to a slot",
 		"membership: operation followed a new epoch", "write: committed a multipart part",
 		"read: received a digest", "read: received a whole copy", "read: restored a whole copy",
+		"feed: logged a deletion", "feed: logged a gap", "feed: followed a new epoch", "feed: failed to read an undecided key",
 		"self-copy: succeeded", "client: disconnected before the commit",
 		"upload: aborted", "upload: completed conditionally", "upload: copied the part", "upload: repeated completion met a later change",
 		"conditional: created a key", "conditional: replaced a version", "conditional: lost after its accept", "conditional: withdrew its proposal",
