@@ -96,7 +96,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
-	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil}
+	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
 	copies := p.getCopyPolicy(request)
 	options.ExpectsCopy = copies.expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
@@ -104,7 +104,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 		if !request.BypassesCache {
 			call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
 		}
-		options.Sink, options.KnownBytes = call, call.hasCachedBytes(&options.Known)
+		options.Sink, options.CopySink, options.KnownBytes = call, call, call.hasCachedBytes(&options.Known)
 	}
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)

@@ -33,6 +33,19 @@ func (r *Read) BuildCopyLand() *protocol.Request {
 	}
 }
 
+// offerCopy reports whether fragments are the whole copy of state from the copy slot, and the CopySink has accepted it.
+func (r *Read) offerCopy(source protocol.Slot, state *protocol.State, fragments []protocol.FragmentData) bool {
+	if r.options.CopySink == nil || source != r.wholeCopy.slot || len(fragments) != protocol.DataFragmentCount || !state.Marker.AllowsCopy() {
+		return false
+	}
+	for index := range fragments {
+		if fragments[index].Index != protocol.Slot(index) {
+			return false
+		}
+	}
+	return r.options.CopySink.AcceptCopy(source, state, fragments)
+}
+
 // recordCopy follows receiveFragments for a reply of the copy slot.
 func (r *Read) recordCopy(c *candidate, reply *protocol.Reply) {
 	w := &r.wholeCopy

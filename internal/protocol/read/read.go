@@ -23,10 +23,21 @@ type FragmentSink interface {
 	AcceptFragment(source protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool
 }
 
+// CopySink is a FragmentSink that can verify a whole copy at once.
+type CopySink interface {
+	// AcceptCopy is AcceptFragment for the data fragments, in the order of their indexes, of which the sink has none. The index
+	// of source must pass its own checksum. AcceptCopy accepts all or, without any effect, none.
+	AcceptCopy(source protocol.Slot, state *protocol.State, fragments []protocol.FragmentData) bool
+}
+
 // Options configures a Read.
 type Options struct {
 	// Sink is nil for a read of metadata only.
 	Sink FragmentSink
+	// CopySink is Sink or nil.
+	CopySink CopySink
+	// NeedsOnlyResult says that the caller does not use the Evidence of the Read.
+	NeedsOnlyResult bool
 	// Known is a committed state of the key that the coordinator has kept, or the zero State.
 	Known protocol.State
 	// KnownBytes says that Sink has the bytes of Known.
@@ -80,9 +91,15 @@ type candidate struct {
 // Read finds a state that is current, committed and, for a GET, rebuildable. This file records what the
 // sources say. After each event, decideResult and planRequests derive the next step from that record alone.
 type Read struct {
-	quorum.Exchange
 	quorum.Evidence
+	readState
+}
+
+// readState is the part of a Read that every use changes.
+type readState struct {
+	quorum.Exchange
 	options   Options
+	agreement agreement
 	sources   sourceTable
 	digests   digestTable
 	wholeCopy copyRecord
@@ -99,10 +116,16 @@ type Read struct {
 
 // Init prepares r, which may have been used before, for Start.
 func (r *Read) Init(route quorum.Route, options Options) {
-	inventory, fences, candidates, targets := r.Inventory[:0], r.Fences[:0], r.candidates[:0], r.targets[:0]
-	*r = Read{} // With a field set, the compiler builds the value on the stack, which doubles that stack.
-	r.Route, r.options, r.Confirmed = route, options, options.Known.ID
-	r.Inventory, r.Fences, r.candidates, r.targets = inventory, fences, candidates, targets
+	// With a field set, the compiler would build these values on the stack, which doubles that stack.
+	if !r.agreement.isOpen {
+		inventory, fences := r.Inventory[:0], r.Fences[:0]
+		r.Evidence = quorum.Evidence{}
+		r.Inventory, r.Fences = inventory, fences
+	}
+	candidates, targets := r.candidates[:0], r.targets[:0]
+	r.readState = readState{}
+	r.Route, r.options, r.Confirmed, r.candidates, r.targets = route, options, options.Known.ID, candidates, targets
+	r.agreement.isOpen = options.NeedsOnlyResult
 	r.sources.setState(protocol.AllSlots, sourceUnasked)
 	r.sources.maxRequestCount = protocol.MaxReadRequests
 	if options.PrecedesChange && !mutation.IsDisabled("the read of a change may exceed 28 requests") {
@@ -125,7 +148,12 @@ func (r *Read) Result() *protocol.State { return &r.result }
 func (r *Read) GetRequestCount() int { return r.sources.requestCount }
 
 // GetVersionCount returns the number of data versions that the read considered.
-func (r *Read) GetVersionCount() int { return len(r.candidates) }
+func (r *Read) GetVersionCount() int {
+	if r.agreement.isOpen && r.agreement.isDescribed {
+		return 1
+	}
+	return len(r.candidates)
+}
 
 // GetSpareSlots returns the slots that may still get one request, to resume a stream.
 func (r *Read) GetSpareSlots() (spare protocol.SlotSet) {
@@ -148,12 +176,33 @@ func (r *Read) IsFinished() bool { return r.Done }
 // Start implements Operation.
 func (r *Read) Start() {
 	r.bindFormerHolders()
+	if r.agreement.isOpen {
+		// Without a reply, advance would plan exactly these requests.
+		batch := r.planVotes(nil, r.chooseVoteSlots(nil, nil, r.countMissingVotes(nil)))
+		r.sendBatch(&batch)
+		if batch.sources == r.sources.byState[sourcePending] {
+			return
+		}
+		r.closeAgreement()
+	}
 	r.advance()
 	r.options.ProposedNanos = 0
 }
 
 // HandleReply implements Operation.
 func (r *Read) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
+	isHeld := r.agreement.isOpen && r.holdVote(source, tag, reply)
+	if isHeld && r.advanceAgreement() {
+		return
+	}
+	r.closeAgreement()
+	if !isHeld {
+		r.recordReply(source, tag, reply)
+	}
+	r.advance()
+}
+
+func (r *Read) recordReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	if tag == quorum.TagPing {
 		r.recordPing(source, reply.Clock.Boot)
 	} else if reply.Digest != (protocol.Digest{}) && r.digests.allowed.Contains(source) {
@@ -161,7 +210,6 @@ func (r *Read) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol
 	} else {
 		r.receiveReply(source, tag, reply)
 	}
-	r.advance()
 }
 
 func (r *Read) receiveReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
@@ -211,6 +259,7 @@ func (r *Read) receiveReply(source protocol.Slot, tag quorum.Tag, reply *protoco
 
 // HandleError implements Operation.
 func (r *Read) HandleError(source protocol.Slot, tag quorum.Tag) {
+	r.closeAgreement()
 	switch {
 	case tag == quorum.TagPing:
 		r.recordPing(source, 0)
@@ -225,6 +274,7 @@ func (r *Read) HandleError(source protocol.Slot, tag quorum.Tag) {
 
 // HandleTimer implements Operation.
 func (r *Read) HandleTimer(timer quorum.Timer) {
+	r.closeAgreement()
 	if timer == quorum.TimerDeadline {
 		r.Finish(protocol.ErrDeadline)
 		return
@@ -271,10 +321,16 @@ func (r *Read) sendBatch(batch *requestBatch) {
 	if s.requestCount == 0 {
 		digestSlots = r.chooseDigestSlots(batch)
 		r.digests.allowed = digestSlots
+	} else {
+		r.Boots.RecordRequests(batch.sources & protocol.AllSlots)
 	}
-	r.Boots.RecordRequests(batch.sources & protocol.AllSlots)
+	request := &r.Request
 	for source := range batch.sources.All() {
-		request, bit := r.PrepareRequest(protocol.RequestRead), protocol.SlotSet(1)<<source
+		bit := protocol.SlotSet(1) << source
+		// The query to a slot overwrites every field in which it can differ from the query to the previous one.
+		if source == batch.sources.GetLowest() || source >= protocol.SlotCount || batch.writing != 0 || r.options.Registrant.Node != 0 {
+			r.PrepareRequest(protocol.RequestRead)
+		}
 		if batch.writing.Contains(source) && !mutation.IsDisabled("a read writes an uncommitted state back") {
 			request.Kind, request.State = protocol.RequestCommit, batch.target.state
 		} else {
@@ -411,9 +467,10 @@ func (r *Read) findEmpty(sources protocol.SlotSet, version protocol.VersionID) (
 
 func (r *Read) receiveFragments(source protocol.Slot, c *candidate, fragments []protocol.FragmentData) {
 	c.delivered.Add(source)
+	isAccepted := &fragments[0] == &acceptedCopy[0] || c.received == 0 && r.offerCopy(source, &c.described, fragments)
 	for i := range fragments {
 		f := &fragments[i]
-		if c.received.Contains(f.Index) || !r.options.Sink.AcceptFragment(source, &c.described, f) {
+		if c.received.Contains(f.Index) || !isAccepted && !r.options.Sink.AcceptFragment(source, &c.described, f) {
 			continue
 		}
 		c.received.Add(f.Index)

@@ -3,6 +3,7 @@ package transfer
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/minio/crc64nvme"
 
@@ -30,6 +31,8 @@ type assembly struct {
 	// the budget had none, or the chunks are spooled.
 	fetch.Buffer
 	sources [protocol.SlotCount]protocol.Slot
+	// wholeCopy, if not nil, has the verified bytes of the object, and replaces the memory of Buffer.
+	wholeCopy *buffer.Shared
 }
 
 // Sink collects the fragments of one read. It provides the AcceptFragment method of a
@@ -52,8 +55,10 @@ type Sink struct {
 // Reset frees the buffers, and prepares the Sink for a read within budget.
 func (s *Sink) Reset(budget *AssemblyBudget) {
 	for i := range s.assemblies {
-		s.budget.releaseMemory(len(s.assemblies[i].Memory))
-		buffer.Put(s.assemblies[i].Memory)
+		a := &s.assemblies[i]
+		s.budget.releaseMemory(len(a.Memory) + len(a.wholeCopy.GetBytes()))
+		buffer.Put(a.Memory)
+		a.wholeCopy.Release()
 	}
 	if s.estimate.memory != nil {
 		s.budget.observeSize(s.neededSize)
@@ -107,6 +112,34 @@ func (s *Sink) AcceptFragment(slot protocol.Slot, state *protocol.State, fragmen
 	return true
 }
 
+// AcceptCopy implements read.CopySink. The checksum of the object covers every byte, so only the server's own fragment is
+// also verified by itself, which shows that the copy belongs to the version.
+func (s *Sink) AcceptCopy(slot protocol.Slot, state *protocol.State, fragments []protocol.FragmentData) bool {
+	layout := erasure.NewLayout(state.Marker)
+	a := assembly{version: state.ID.Version.ID, index: len(s.assemblies), present: 1<<protocol.DataFragmentCount - 1}
+	a.Stripe = layout.GetFirstStripe()
+	size := a.Stripe.Length
+	hasAssembly := slices.ContainsFunc(s.assemblies, func(other assembly) bool { return other.version == a.version })
+	if s.spool != nil || hasAssembly || !a.Stripe.VerifyChunk(slot, fragments[slot].Data) || !s.budget.claimMemory(size) {
+		return false
+	}
+	data := buffer.Get(size)[:0]
+	for index := range fragments {
+		if chunk := fragments[index].Data; len(chunk) == a.Stripe.GetStoredLength() {
+			data = append(data, chunk[:min(a.Stripe.ChunkLength, size-len(data))]...)
+		}
+	}
+	if len(data) != size || crc64nvme.Checksum(data) != state.Marker.Checksum {
+		buffer.Put(data)
+		s.budget.releaseMemory(size)
+		return false
+	}
+	a.wholeCopy = buffer.WrapShared(data)
+	s.assemblies = append(s.assemblies, a)
+	s.neededSize += size
+	return true
+}
+
 func (s *Sink) getAssembly(state *protocol.State) *assembly {
 	for i := range s.assemblies {
 		if s.assemblies[i].version == state.ID.Version.ID {
@@ -130,6 +163,9 @@ func (s *Sink) getAssembly(state *protocol.State) *assembly {
 // DecodeObject returns the verified bytes of an inline version, with one reference.
 func (s *Sink) DecodeObject(state *protocol.State) (*buffer.Shared, error) {
 	a := s.getAssembly(state)
+	if a.wholeCopy != nil {
+		return a.wholeCopy.Retain(1), nil
+	}
 	if s.spool != nil {
 		if err := s.loadSpooledChunks(a); err != nil {
 			return nil, err

@@ -112,6 +112,7 @@ func TestWholeCopyPermitsNoWriteBack(t *testing.T) {
 }
 
 //mutation:requires a digest covers the metadata
+//mutation:requires a digest agrees only with its own state
 func TestDigestShowsTagUpdateThatDescriberMissed(t *testing.T) {
 	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
 		s.hold(commitsTo(copySlot), confirmsTo(copySlot))

@@ -115,3 +115,16 @@ func (d *decoder) AcceptFragment(slot protocol.Slot, state *protocol.State, frag
 	d.received[version] |= 1 << fragment.Index
 	return true
 }
+
+// AcceptCopy implements read.CopySink.
+func (d *decoder) AcceptCopy(slot protocol.Slot, state *protocol.State, fragments []protocol.FragmentData) bool {
+	for index := range fragments {
+		if isCorrupt(fragments[index].Data) {
+			return false
+		}
+	}
+	for index := range fragments {
+		d.AcceptFragment(slot, state, &fragments[index])
+	}
+	return true
+}
