@@ -110,7 +110,7 @@ func (e timedExecutor) Sleep(duration time.Duration) {
 // readSource is readObject for the bytes that source describes.
 func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *object.Object) (*protocol.Marker, error) {
 	marker := new(protocol.Marker)
-	err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: source.Matches}, nil, result, marker)
+	err := p.readObject(&object.GetRequest{Key: source.Key, MetadataOnly: metadataOnly, NeedsBody: source.Matches}, result, marker)
 	if errors.Is(err, object.ErrNotFound) || err == nil && !source.Matches(result.Info) {
 		return nil, fmt.Errorf("%w: key=%q", object.ErrSourceChanged, source.Key)
 	}

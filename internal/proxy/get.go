@@ -29,6 +29,8 @@ type readCall struct {
 	cachedRange   *transfer.CachedRange
 	cachedVersion protocol.Version
 	needsBody     func(object.Info) bool
+	// releasePermit is nil unless the read has a permit of the fetchLimiter.
+	releasePermit func()
 }
 
 // budgetedRead is a Read that makes room for another once it has to wait for lagging servers.
@@ -64,32 +66,17 @@ func (c *readCall) isBodyRequired(state *protocol.State) bool {
 	return c.needsBody == nil || c.needsBody(buildInfo(state))
 }
 
-// Get implements object.Store.
-func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error) {
-	permit, err := p.operations.acquire(admission.Request{Tenant: object.GetTenant(request.Key)})
+// readObject reads without admission or sharing. It fills in result and, unless it is nil, marker.
+func (p *Proxy) readObject(request *object.GetRequest, result *object.Object, marker *protocol.Marker) error {
+	call, err := p.prepareRead(request, nil)
 	if err != nil {
-		return object.Object{}, err
+		return err
 	}
-	defer p.operations.release(permit)
-	read := func(streak *overwriteStreak) (result object.Object, err error) {
-		err = p.readObject(&request, streak, &result, nil)
-		return result, err
-	}
-	if request.MetadataOnly || request.BypassesCache || request.NeedsBody != nil {
-		result, err = read(nil)
-	} else {
-		result, err = p.readSharer.shareRound(request.Key, read)
-	}
-	p.spareVotes.observeRequests(result.BackendRequests)
-	chargeRead(permit.ticket, &request, &result)
-	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
-		err = p.inlineBudget.GetAccount(request.Key, admission.PriorityInteractive).AdmitResponse(&result)
-	}
-	return result, err
+	return p.finishRead(call, request, nil, call.run.Execute(&call.read), result, marker)
 }
 
-// readObject fills in result and, unless it is nil, marker.
-func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, result *object.Object, marker *protocol.Marker) error {
+// prepareRead may wait for memory. Unless it fails, the caller must run the read of the call, and then call finishRead.
+func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak) (*readCall, error) {
 	call := readCalls.Get().(*readCall)
 	call.Reset(p.assemblyBudget)
 	call.entry, call.needsBody = p.cache.loadEntry(request.Key, &call.entryMemory), request.NeedsBody
@@ -97,8 +84,7 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
 	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
-	copies := p.getCopyPolicy(request)
-	options.ExpectsCopy = copies.expectsCopy()
+	options.ExpectsCopy = p.getCopyPolicy(request).expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		if !request.BypassesCache {
@@ -109,31 +95,31 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
 	} else if options.Sink != nil {
-		releasePermit, err := p.limitFetch(request.Key)
-		if err == nil {
-			defer releasePermit()
-			err = p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional)
-		}
-		if err != nil {
-			call.entry, call.needsBody = nil, nil
+		if err := p.admitFetch(call, request.Key, !options.ExpectsCopy && !options.Conditional); err != nil {
+			call.releaseResources()
 			call.Recycle()
-			return err
+			return nil, err
 		}
 	}
 	if p.cluster.HasJitter() {
 		options.SpareVotes = max(options.SpareVotes, chooseJitterSpareVotes(options.KnownBytes))
 	}
-	defer call.release()
 	call.run.FetchesFragments = options.Sink != nil
 	call.read.Init(call.run.Prepare(p.cluster, request.Key, rpc.LaneInteractive, coordinator.PurposeRead), options)
-	err := call.run.Execute(&call.read)
+	return call, nil
+}
+
+// finishRead releases call, whose read has ended with err. It fills in result and, unless it is nil, marker.
+func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *overwriteStreak, err error, result *object.Object, marker *protocol.Marker) error {
+	defer call.run.Release()
+	defer call.releaseResources()
 	p.observeRead(call, result)
 
 	state := call.read.Result()
 	if err == nil {
 		streak.observeRead(state.ID.Version != call.cachedVersion || call.read.GetVersionCount() > 1)
-		if options.Sink != nil {
-			copies.observeRead(call)
+		if !request.MetadataOnly {
+			p.getCopyPolicy(request).observeRead(call)
 		}
 		p.cache.validate(request.Key, call.entry, state)
 		if !state.IsLive() {
@@ -159,16 +145,13 @@ func (p *Proxy) readObject(request *object.GetRequest, streak *overwriteStreak, 
 	return classifyError(err)
 }
 
-// limitFetch is fetchLimiter.acquirePermit while that applies to key.
-func (p *Proxy) limitFetch(key string) (releasePermit func(), _ error) {
-	if !p.fetches.isActive() || !p.cluster.HasFetchBacklog(key) {
-		return func() {}, nil
+// admitFetch waits for the memory of a read without cached bytes, and before that for its permit while the fetchLimiter applies to key.
+func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool) (err error) {
+	if p.fetches.isActive() && p.cluster.HasFetchBacklog(key) {
+		if call.releasePermit, err = p.fetches.acquirePermit(key); err != nil {
+			return err
+		}
 	}
-	return p.fetches.acquirePermit(key)
-}
-
-// admitFetch waits for the memory of a read without cached bytes.
-func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool) error {
 	if fetchesTenFragments {
 		if err := p.cluster.CheckBackoff(); err != nil {
 			return err
@@ -186,13 +169,15 @@ func (p *Proxy) admitFetch(call *readCall, key string, fetchesTenFragments bool)
 	return call.WaitForMemory(key, true)
 }
 
-// release frees the buffers at once, although a slow server may hold on to the call much longer.
-func (c *readCall) release() {
+// releaseResources frees the buffers at once, although a slow server may hold on to the call much longer.
+func (c *readCall) releaseResources() {
+	if c.releasePermit != nil {
+		c.releasePermit()
+	}
 	c.Reset(nil)
 	c.cachedBytes.Release()
 	c.cachedRange.Close()
-	c.entry, c.cachedBytes, c.cachedRange, c.needsBody = nil, nil, nil, nil
-	c.run.Release()
+	c.entry, c.cachedBytes, c.cachedRange, c.needsBody, c.releasePermit = nil, nil, nil, nil, nil
 }
 
 func (c *readCall) getStreams() *transfer.Streams {

@@ -27,7 +27,7 @@ func setClusterVersion(cluster *storagetest.Cluster, version format.Version) {
 
 func readMarker(t *testing.T, p *Proxy, key string) *protocol.Marker {
 	var marker protocol.Marker
-	require.NoError(t, p.readObject(&object.GetRequest{Key: key, MetadataOnly: true}, nil, new(object.Object), &marker))
+	require.NoError(t, p.readObject(&object.GetRequest{Key: key, MetadataOnly: true}, new(object.Object), &marker))
 	return &marker
 }
 

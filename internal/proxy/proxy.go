@@ -59,11 +59,12 @@ type Proxy struct {
 	// mayHaveUnreservedChanges may be nil.
 	mayHaveUnreservedChanges func() bool
 
-	streamBudget, inlineBudget       *transfer.Budget
-	assemblyBudget                   *transfer.AssemblyBudget
-	operations                       *operationLimiter
-	fetches                          *fetchLimiter
-	readSharer, putSharer, tagSharer sharer
+	streamBudget, inlineBudget *transfer.Budget
+	assemblyBudget             *transfer.AssemblyBudget
+	operations                 *operationLimiter
+	fetches                    *fetchLimiter
+	readSharer                 readSharer
+	putSharer, tagSharer       sharer
 	// overwriteSharer has the PUTs whose only condition is that the key exists.
 	overwriteSharer     sharer
 	conditionalQueue    keyQueue
@@ -93,7 +94,6 @@ func New(config Config) *Proxy {
 		config.Registerer.MustRegister(p.cluster)
 	}
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
-	p.putSharer.isForChanges, p.overwriteSharer.isForChanges, p.tagSharer.isForChanges = true, true, true
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

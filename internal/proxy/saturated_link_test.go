@@ -113,7 +113,7 @@ func testConditionalPutRepeatsALatePiece(t *testing.T) {
 
 func TestWritesThatSharedALateLandingTakeAnotherRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &sharer{isForChanges: true}
+		s := new(sharer)
 		var writes sync.WaitGroup
 		// The second and the third share a round, which the third runs.
 		for _, expected := range []error{nil, nil, errLateLanding} {

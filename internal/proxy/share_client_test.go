@@ -37,7 +37,7 @@ func TestUnreachableClientsDelayASharedChangeOnlyOnce(t *testing.T) {
 			}
 			return object.ErrAbandoned
 		}
-		sharer, start := &sharer{isForChanges: true}, time.Now()
+		sharer, start := new(sharer), time.Now()
 		var group sync.WaitGroup
 		for index := range 16 {
 			group.Go(func() {

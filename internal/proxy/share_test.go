@@ -14,9 +14,27 @@ import (
 	"ecstore/internal/object"
 )
 
+// shareRead takes the steps of a pendingGet whose read is run.
+func shareRead(sharer *readSharer, key string, run func() object.Object) object.Object {
+	resumed := make(resumeChannel, 1)
+	member := &roundMember{resumer: resumed}
+	if sharer.joinRound(key, member) {
+		<-resumed
+	}
+	switch member.step {
+	case stepReturn:
+		return member.result
+	case stepLeadRound:
+		member.closeRound()
+	}
+	member.result = run()
+	member.endRound()
+	return member.result
+}
+
 func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 	const readerCount, readCount = 64, 100
-	sharer := new(sharer)
+	sharer := new(readSharer)
 	var clock, roundCount atomic.Int64
 	var group sync.WaitGroup
 	for reader := range readerCount {
@@ -24,12 +42,11 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 			key := fmt.Sprint(reader % 2)
 			for range readCount {
 				began := clock.Add(1)
-				result, err := sharer.shareRound(key, func(*overwriteStreak) (object.Object, error) {
+				result := shareRead(sharer, key, func() object.Object {
 					roundCount.Add(1)
 					defer time.Sleep(time.Millisecond)
-					return object.Object{Info: object.Info{Size: clock.Add(1), Tags: key}}, nil
+					return object.Object{Info: object.Info{Size: clock.Add(1), Tags: key}}
 				})
-				assert.NoError(t, err)
 				assert.Equal(t, key, result.Tags)
 				assert.Greater(t, result.Size, began)
 			}
@@ -40,17 +57,16 @@ func TestSharedReadsNeverJoinARoundThatHasBegun(t *testing.T) {
 }
 
 func TestSharedReadDoesNotWaitForBlockedRounds(t *testing.T) {
-	sharer := new(sharer)
+	sharer := new(readSharer)
 	started, release := make(chan struct{}), make(chan struct{})
 	var group sync.WaitGroup
 	for range maxRoundsPerKey + 2 {
 		group.Go(func() {
-			_, err := sharer.shareRound("key", func(*overwriteStreak) (object.Object, error) {
+			shareRead(sharer, "key", func() object.Object {
 				started <- struct{}{}
 				<-release
-				return object.Object{}, nil
+				return object.Object{}
 			})
-			assert.NoError(t, err)
 		})
 		<-started
 	}
@@ -63,7 +79,7 @@ func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
 	for _, expected := range []error{nil, object.ErrUnavailable, errRoundPanicked} {
 		synctest.Test(t, func(t *testing.T) {
 			const changeCount = 5
-			sharer := &sharer{isForChanges: true}
+			sharer := new(sharer)
 			release := make(chan struct{})
 			started, outcomes := make(chan int, changeCount), make(chan error, changeCount)
 			for index := range changeCount {
@@ -101,7 +117,7 @@ func TestLastOfTheWaitingChangesRunsAndAllGetItsOutcome(t *testing.T) {
 
 func TestChangeDoesNotShareTheDisconnectionOfAnotherClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sharer := &sharer{isForChanges: true}
+		sharer := new(sharer)
 		var group sync.WaitGroup
 		for _, expected := range []error{nil, object.ErrUnavailable, object.ErrAbandoned} {
 			group.Go(func() {

@@ -17,14 +17,39 @@ import (
 	"ecstore/internal/s3api/s3err"
 )
 
+// errSuspended is the result of a handler whose request continues in ContinueRequest.
+var errSuspended = errors.New("the request waits for the store")
+
 // getObject serves GetObject and HeadObject.
 func (s *Server) getObject(r *request) error {
-	preconditions, isVerification := r.parseConditions(), r.isVerification()
-	result, err := s.readObject(r, object.GetRequest{
-		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
-		BypassesCache: isVerification,
-	})
-	if err != nil {
+	r.preconditions, r.verifiesBody = r.parseConditions(), r.isVerification()
+	get := object.GetRequest{
+		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: r.preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
+		BypassesCache: r.verifiesBody,
+	}
+	if s.getStarter == nil {
+		result, err := s.config.Store.Get(get)
+		return s.answerGet(r, &result, err)
+	}
+	r.pendingGet = s.getStarter.NewGet(get, r.Exchange)
+	return s.advanceGet(r)
+}
+
+// ContinueRequest implements httpserver.Continuation.
+func (r *request) ContinueRequest() { r.server.endHandler(r, r.server.advanceGet(r)) }
+
+func (s *Server) advanceGet(r *request) error {
+	isDone, err := r.pendingGet.Advance(&r.result)
+	if !isDone {
+		r.Suspend(r)
+		return errSuspended
+	}
+	return s.answerGet(r, &r.result, err)
+}
+
+// answerGet sends the result of the read of getObject.
+func (s *Server) answerGet(r *request, result *object.Object, err error) error {
+	if err := s.reportRead(r, result, err); err != nil {
 		return err
 	}
 	defer result.Close()
@@ -33,19 +58,19 @@ func (s *Server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if isAnswered, err := r.answerConditions(preconditions, &current); isAnswered {
+	if isAnswered, err := r.answerConditions(r.preconditions, &current); isAnswered {
 		return err
 	}
 	selected, err := r.selectRange(&current)
 	if err != nil {
 		return err
 	}
-	if isVerification {
-		return r.verifyRange(&result, selected)
+	if r.verifiesBody {
+		return r.verifyRange(result, selected)
 	}
 	headerOffset := r.MarkHeaders()
 	s.addExpirationHeader(r, &current)
-	if err = r.sendObject(&result, &current, selected); err != nil {
+	if err = r.sendObject(result, &current, selected); err != nil {
 		// An error document must not carry the object's validators, encoding or cache lifetime.
 		r.TruncateHeaders(headerOffset)
 	}
@@ -82,15 +107,20 @@ func (c conditions) getBodyPredicate() func(object.Info) bool {
 	}
 }
 
-// readObject reads the object that r addresses, and reports the cost even if the read fails.
+// readObject reads the object that r addresses.
 func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, error) {
 	result, err := s.config.Store.Get(get)
+	return result, s.reportRead(r, &result, err)
+}
+
+// reportRead reports the cost of a read even if it has failed with err, and returns the error for the client.
+func (s *Server) reportRead(r *request, result *object.Object, err error) error {
 	r.AddIntegerHeader("X-Ecstore-Backend-Requests", int64(result.BackendRequests))
 	// Only a caller who may list the key learns that it does not exist.
 	if errors.Is(err, object.ErrNotFound) && !s.isAllowed(r.accessKey, r.bucket, policy.ListBucket, r.key) {
-		err = errAccessDenied
+		return errAccessDenied
 	}
-	return result, err
+	return err
 }
 
 // getRangeSelector returns the value of object.GetRequest.SelectRange.

@@ -31,6 +31,7 @@ const (
 // handler has returned.
 type request struct {
 	*httpserver.Exchange
+	server    *Server
 	config    *Config
 	id        uint64
 	now       time.Time
@@ -55,6 +56,12 @@ type request struct {
 	copyRunGuard *copyrun.Guard
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
+
+	// These are the state of GetObject and HeadObject while they are suspended.
+	preconditions conditions
+	verifiesBody  bool
+	pendingGet    object.PendingGet
+	result        object.Object
 
 	// payload and document back the results of openPayload and readBody. document is pooled.
 	payload  payload

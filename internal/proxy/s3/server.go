@@ -75,6 +75,8 @@ type Server struct {
 	errorLog       *errorLog
 	requests       sync.Pool
 	documentBudget *transfer.Budget
+	// getStarter is the Store, or nil if that is no object.GetStarter.
+	getStarter object.GetStarter
 	// rules maps a bucket name to its *bucketRules.
 	rules sync.Map
 }
@@ -93,6 +95,7 @@ func NewServer(config Config) *Server {
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
 		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
 	}
+	s.getStarter, _ = config.Store.(object.GetStarter)
 	s.requests.New = func() any { return new(request) }
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.serveExchange, TLS: config.TLS, Logger: config.Logger,
@@ -118,9 +121,17 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
 	r := s.requests.Get().(*request)
-	*r = request{Exchange: exchange, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
+	*r = request{Exchange: exchange, server: s, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
-	err := r.explainAbandonment(s.dispatch(r))
+	s.endHandler(r, s.dispatch(r))
+}
+
+// endHandler follows a handler that has returned err. Unless that is errSuspended, it ends the request.
+func (s *Server) endHandler(r *request, err error) {
+	if err == errSuspended {
+		return
+	}
+	err = r.explainAbandonment(err)
 	if s.config.PaceRefusal != nil && !r.ExceedsHeadMemory && r.heartbeat == nil && r.Status == 0 && errors.Is(err, object.ErrOverloaded) {
 		r.releaseMemory()
 		s.config.PaceRefusal()

@@ -102,3 +102,36 @@ func TestMoreReadsRunAtOnceWhenObjectsProveSmall(t *testing.T) {
 		require.Greater(t, countConcurrentReads(), 16)
 	})
 }
+
+func TestWholeCopyIsAcceptedOnlyIfEveryByteAndTheOwnFragmentAreIntact(t *testing.T) {
+	const copySlot = 3
+	body := bytes.Repeat([]byte("a tile."), 3001)
+	state, fragments := encodeObject(body)
+	budget := NewAssemblyBudget(200_000, t.TempDir())
+	var sink Sink
+	offerCopy := func(damage func(wholeCopy []protocol.FragmentData)) bool {
+		sink.Reset(budget)
+		require.Zero(t, budget.used.Load())
+		var wholeCopy []protocol.FragmentData
+		for index := range protocol.Slot(protocol.DataFragmentCount) {
+			wholeCopy = append(wholeCopy, protocol.FragmentData{Index: index, Data: bytes.Clone(fragments[index])})
+		}
+		damage(wholeCopy)
+		return sink.AcceptCopy(copySlot, state, wholeCopy)
+	}
+	for name, damage := range map[string]func([]protocol.FragmentData){
+		"byte of another fragment":     func(f []protocol.FragmentData) { f[9].Data[0]++ },
+		"checksum of the own fragment": func(f []protocol.FragmentData) { f[copySlot].Data[len(f[copySlot].Data)-1]++ },
+		"short fragment":               func(f []protocol.FragmentData) { f[0].Data = f[0].Data[:5] },
+	} {
+		require.False(t, offerCopy(damage), name)
+		require.Empty(t, sink.assemblies, name)
+	}
+	require.True(t, offerCopy(func([]protocol.FragmentData) {}))
+	require.True(t, sink.AcceptFragment(13, state, &protocol.FragmentData{Index: 13, Data: fragments[13]}))
+	data, err := sink.DecodeObject(state)
+	require.NoError(t, err)
+	sink.Reset(nil)
+	require.Equal(t, body, data.GetBytes())
+	require.Zero(t, budget.used.Load())
+}

@@ -21,11 +21,20 @@ func (w *worker) waitForHead(reader *bufio.Reader) ([]byte, error) {
 	return peekHead(reader)
 }
 
-// callHandler counts the head toward maxChargedHeadBytes meanwhile.
+// callHandler counts the head toward maxChargedHeadBytes, until releaseHead.
 func (w *worker) callHandler() {
 	if length := int64(len(w.head)); length > maxUnchargedHeadLength {
+		w.chargedHeadLength = length
 		w.exchange.ExceedsHeadMemory = w.server.chargedHeadBytes.Add(length) > maxChargedHeadBytes
-		defer w.server.chargedHeadBytes.Add(-length)
 	}
 	w.server.config.Handler(&w.exchange)
+}
+
+// releaseHead ends the charges for the head of the current request, if it has any.
+func (w *worker) releaseHead() {
+	w.releaseLargeHead()
+	if w.chargedHeadLength != 0 {
+		w.server.chargedHeadBytes.Add(-w.chargedHeadLength)
+		w.chargedHeadLength = 0
+	}
 }

@@ -56,7 +56,9 @@ func TestBytesOfLongHeadsInProgressAreBounded(t *testing.T) {
 				nested()
 			}
 		}
-		(&worker{connection: &connection{server: server}, head: make([]byte, headLength)}).callHandler()
+		w := &worker{connection: &connection{server: server}, head: make([]byte, headLength)}
+		w.callHandler()
+		w.releaseHead()
 		return isRefused
 	}
 	require.False(t, runRequest(maxChargedHeadBytes, func() {

@@ -3,15 +3,20 @@ package httpserver
 import (
 	"runtime"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// worker is a goroutine with the reusable memory of one request.
+// worker is the reusable memory of one request. A goroutine of the workerPool runs it, except while the request is suspended.
 type worker struct {
-	wakeup chan struct{}
 	// connection is nil while the worker is idle.
 	*connection
+	// continuation is set by Exchange.Suspend. arrivalCount counts the return of the handler that has set it and
+	// the call of Exchange.Resume, of which the second lets the request continue.
+	continuation Continuation
+	arrivalCount atomic.Int32
 
 	exchange  Exchange
 	body      requestBody
@@ -29,49 +34,95 @@ type worker struct {
 	// head backs the strings of exchange.
 	head         []byte
 	hasLargeHead bool
+	// chargedHeadLength is the part of Server.chargedHeadBytes that the request holds.
+	chargedHeadLength int64
 }
 
-// serveConnection serves the requests that c has sent, and then closes it or leaves it to the poller.
-func (w *worker) serveConnection(c *connection) {
+var idleWorkers = sync.Pool{New: func() any { return new(worker) }}
+
+// disposition says who has a connection once a worker stops.
+type disposition uint8
+
+const (
+	// dispositionClose leaves the connection to be closed.
+	dispositionClose disposition = iota
+	// dispositionWatched means that the poller has it, so another worker may take it at once.
+	dispositionWatched
+	// dispositionSuspended means that Exchange.Resume has it and its worker, which another goroutine may take at once.
+	dispositionSuspended
+)
+
+// serveConnection serves the requests that c has sent.
+func serveConnection(c *connection) {
+	w := idleWorkers.Get().(*worker)
 	w.connection, w.input = c, input{stream: c}
-	isWatched := false
+	w.runUntilIdle()
+}
+
+// runUntilIdle continues the suspended request, if any, and serves those that follow it. Unless one is suspended, it then
+// closes the connection or leaves it to the poller, and recycles w.
+func (w *worker) runUntilIdle() {
+	c, result := w.connection, dispositionClose
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.config.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
+			// The store may still resume w, so it is not recycled.
+			w.releaseHead()
+		} else if result != dispositionSuspended {
+			w.connection, w.input = nil, (input{})
+			idleWorkers.Put(w)
 		}
-		w.connection, w.input = nil, (input{})
-		if !isWatched {
+		if result == dispositionClose {
 			c.releaseResources()
 		}
 	}()
-	isWatched = c.runHandshake() && w.serveRequests()
+	if w.continuation != nil || c.runHandshake() {
+		result = w.serveRequests()
+	}
 }
 
-// serveRequests returns true once the poller has the connection, which another worker may then take at once.
-func (w *worker) serveRequests() (isWatched bool) {
-	for hasServed := false; ; {
-		w.socket.disableReadWait()
-		err := w.input.fillBuffer()
-		if err == syscall.EAGAIN {
-			if w.socket.transport.WatchInput() {
-				return true
+func (w *worker) serveRequests() disposition {
+	for hasServed := false; ; hasServed = true {
+		if w.continuation != nil {
+			w.continueRequest()
+		} else if hasRequest, result := w.findRequest(hasServed); !hasRequest {
+			return result
+		} else if !w.startRequest() {
+			return dispositionClose
+		}
+		for w.continuation != nil {
+			if w.arrivalCount.Add(1) == 1 {
+				return dispositionSuspended
 			}
-			continue
+			w.continueRequest()
 		}
-		if hasServed {
-			// A pipelining client would otherwise keep the processor for a whole time slice of the scheduler.
-			runtime.Gosched()
-		}
-		hasServed = true
-		if !w.isIdle.Swap(false) || err != nil || !w.serveRequest() || !w.markIdle(w.server.config.IdleTimeout) {
-			return false
+		if !w.finishRequest() || !w.markIdle(w.server.config.IdleTimeout) {
+			return dispositionClose
 		}
 	}
 }
 
-// serveRequest reports whether the connection is at the start of the next request.
-func (w *worker) serveRequest() bool {
-	defer w.releaseLargeHead()
+// findRequest reports whether the input has the first byte of a request, which w may serve. Otherwise result applies.
+func (w *worker) findRequest(hasServed bool) (hasRequest bool, result disposition) {
+	if hasServed && w.tlsInput == nil && !w.input.hasData() && w.socket.transport.WatchInput() {
+		return false, dispositionWatched
+	}
+	w.socket.disableReadWait()
+	err := w.input.fillBuffer()
+	for ; err == syscall.EAGAIN; err = w.input.fillBuffer() {
+		if w.socket.transport.WatchInput() {
+			return false, dispositionWatched
+		}
+	}
+	if hasServed {
+		// A pipelining client would otherwise keep the processor for a whole time slice of the scheduler.
+		runtime.Gosched()
+	}
+	return w.isIdle.Swap(false) && err == nil, dispositionClose
+}
+
+// startRequest reads a head and calls the handler. It returns false if it has rejected the head instead.
+func (w *worker) startRequest() bool {
 	w.sentPrefixLength, w.probeTime, w.proofTime = 0, 0, 0
 	w.socket.waitStart.Store(0)
 	w.socket.limitTotalRead(w.getHeadTimeout())
@@ -79,11 +130,25 @@ func (w *worker) serveRequest() bool {
 		w.rejectHead(err)
 		w.input, w.head, w.exchange = input{}, nil, Exchange{}
 		w.lingerBeforeClose()
+		w.releaseHead()
 		return false
 	}
 	w.socket.limitEachRead()
 	w.exchange.ExceedsConnectionLimit, w.keepAlive = w.isRefused, w.keepAlive && !w.isRefused
 	w.callHandler()
+	return true
+}
+
+func (w *worker) continueRequest() {
+	continuation := w.continuation
+	w.continuation = nil
+	w.arrivalCount.Store(0)
+	continuation.ContinueRequest()
+}
+
+// finishRequest follows the handler, and reports whether the connection is at the start of the next request.
+func (w *worker) finishRequest() bool {
+	defer w.releaseHead()
 	if w.exchange.Status == 0 || w.exchange.unsentLength != 0 {
 		return false
 	}
