@@ -247,5 +247,6 @@ any cluster's, so the counts only rank the [cases](../docs/design/refusals.md). 
 
 ## An open refusal at cluster version 4
 
-In a run of fresh seeds from 9,100,000,000 at commit 0d680f4, seed 9100730447 failed the refusal check. A conditional tag update got 503 with an unknown outcome, although enough slots
-were reachable. It has not been diagnosed, and has no script.
+Two more seeds failed the refusal check by its own fault, both with a paused proxy. In seed 9100730447, one of 778,023, the proxy was paused for 8 s after the accept of a
+conditional PUT. The check permitted that only with `ErrDeadline`, and a proposer reports its deadline as `ErrUndecided`. In seed 21088 of the search for pauses, a PUT resumed 444 ms before its deadline
+and waited 400 ms of that for lost replies. The check took the few nanoseconds between that wait and the next request for idle time.

@@ -296,7 +296,8 @@ func (c *cluster) hasEpochChangedSince(at time.Duration) bool {
 func (r *clientRequest) wasPausedTooLong() bool {
 	deadline, awaitedUntil := r.proxy.convertUptime(r.driver.deadline), r.proxy.pausedUntil+maxResumeDelay
 	for _, call := range r.driver.calls {
-		if end := call.sentAt + maxPromptLatency; call.sentAt <= awaitedUntil {
+		// The reply timeout that the pause has postponed fires an instant after maxPromptLatency.
+		if end := call.sentAt + maxPromptLatency; call.sentAt <= awaitedUntil+time.Microsecond {
 			if call.isResolved {
 				end = min(end, call.resolvedAt)
 			}
