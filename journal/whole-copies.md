@@ -65,6 +65,17 @@ overwritten every 2 s and most reads are cached, the writes take back what the r
 - Permitted refusals for a fault during a read rose from 111 to 130-143 in 80,000 seeds, and those for an unrebuildable version fell from 6,192 to
   4,495-4,658. Both were counted before the first item's changes.
 
+## Beside former holders
+
+Giving up copies beside every former holder was the wrong remedy for those two seeds. In a fleet some server is nearly always being replaced, and on disks at 21% of their
+rate, 72 to 92% of the uncached GETs were then refused, because each read ten disks.
+
+The budget has four spare requests, and both a repeated digest and a former holder can need one. A read beside *F* former holders therefore allows 4 − *F* digests, and still
+fetches no listed fragment early. Relying on the copy costs no request beyond the 10 follow-ups, so it stays up to two former holders, the limit that conditional GETs already had.
+
+With one of 15 servers replaced and its rebuild throttled, all 4,500 GETs of that load now succeed, and 4,203 come from a whole copy. The other 7% are the keys whose copy was on the
+replaced server. They read ten disks whether that server is replaced or only down, and one more voter per former holder reads its state.
+
 ## The copy as a last source
 
 The copy was meant to count for nothing. But after five lost disks an object was then readable, listed as lost, and never repaired, and the

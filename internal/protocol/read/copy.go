@@ -63,7 +63,7 @@ func (r *Read) reliesOnCopy() bool {
 	if mutation.IsDisabled("a read does not wait for a lagging copy slot") {
 		return r.wholeCopy.isExpected
 	}
-	return r.wholeCopy.isExpected && !r.hasHedged && prompt.Contains(r.wholeCopy.slot) && r.maySpeculate()
+	return r.wholeCopy.isExpected && !r.hasHedged && (prompt &^ r.Assignment.Joining).Contains(r.wholeCopy.slot) && !r.isBudgetTight()
 }
 
 // planCopyFetch returns the one request that can complete a committed target, or none if that is outstanding.

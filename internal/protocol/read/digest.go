@@ -33,18 +33,14 @@ func (t *digestTable) getReply(slot protocol.Slot) *digestReply {
 	return &t.replies[(t.allowed & (1<<slot - 1)).Count()]
 }
 
-// maySpeculate reports whether first requests may leave out the state or the bytes, at the risk of being repeated.
-// Former holders need the same part of the budget.
-func (r *Read) maySpeculate() bool {
-	return len(r.Assignment.GetFormerHolders()) == 0
-}
-
 // chooseDigestSlots returns the slots of the first batch that get AllowsDigest. One slot always describes its state.
+// Each former holder may need one of the requests that a repetition would.
 func (r *Read) chooseDigestSlots(batch *requestBatch) protocol.SlotSet {
-	if !r.maySpeculate() || batch.sources.Count() >= protocol.DataFragmentCount {
+	if r.isBudgetTight() || batch.sources.Count() >= protocol.DataFragmentCount {
 		return 0
 	}
-	return r.ChooseSlots(batch.sources&^batch.fetching, min(maxDigestCount, batch.sources.Count()-1))
+	digestCount := maxDigestCount - len(r.Assignment.GetFormerHolders())
+	return r.ChooseSlots(batch.sources&^batch.fetching, min(digestCount, batch.sources.Count()-1))
 }
 
 func (r *Read) recordDigest(slot protocol.Slot, reply *protocol.Reply) {

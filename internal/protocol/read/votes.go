@@ -120,7 +120,7 @@ func (r *Read) isBudgetTight() bool { return len(r.Assignment.GetFormerHolders()
 // planListedFetches saves a round trip while first requests are out for the remaining fragments of a committed
 // target, the only version so far. It fetches those that earlier replies have only listed.
 func (r *Read) planListedFetches(targets []target) requestBatch {
-	if len(targets) == 0 || !targets[0].isCommitted || len(r.candidates) > 1 || !r.maySpeculate() {
+	if len(targets) == 0 || !targets[0].isCommitted || len(r.candidates) > 1 || len(r.Assignment.GetFormerHolders()) > 0 {
 		return requestBatch{}
 	}
 	t, listing := &targets[0], protocol.SlotSet(0)

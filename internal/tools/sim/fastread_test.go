@@ -54,6 +54,21 @@ func TestUncachedReadTakesFiveRequests(t *testing.T) {
 	})
 }
 
+func TestUncachedReadBesideAFormerHolderTakesFiveRequests(t *testing.T) {
+	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
+		s.moveSlots(only(13))
+		s.waitForJoins()
+		require.Len(s.t, s.assignment.GetFormerHolders(), 1)
+		s.requireState(s.begin(1, requestHead), s.v1, s.v1) // The proxy learns the epoch.
+		s.setLag(allSlots, roundTrip/2)
+		digestCount, get := s.counters["read: received a digest"], s.newRequest(requestGet, s.key)
+		s.proxies[1].startRequest(get)
+		s.requireState(get, s.v1, s.v1)
+		s.requireCost(get, 5, 1)
+		require.LessOrEqual(s.t, int(s.counters["read: received a digest"]-digestCount), 3)
+	})
+}
+
 //mutation:requires a read restores a whole copy
 func TestReadRestoresTheCopyOfRebuiltServer(t *testing.T) {
 	runFastReadScript(t, func(s *script, copySlot protocol.SlotSet) {
