@@ -19,30 +19,44 @@ func getMaxDownCount(holderCount int) int { return max(2, holderCount/20) }
 type Liveness struct {
 	observedAt        time.Duration
 	observedNodeCount int
-	downSince         map[protocol.NodeID]time.Duration
+	outages           map[protocol.NodeID]outage
 	isSuspended       bool
 }
 
+// outage lasts from the first probe that finds a server down until one finds it caught up. A server in a crash loop responds
+// between its crashes, and never votes.
+type outage struct {
+	startTime time.Duration
+	// isDown is the result of the latest probe. Only such a probe can end the timeout, so a long catch-up does not.
+	isDown bool
+}
+
 // Observe records one round of probes of the nodes of m, which ended at now on a monotonic clock.
-func (l *Liveness) Observe(m *placement.Map, isWorking func(protocol.NodeID) bool, now time.Duration) {
-	downSince := make(map[protocol.NodeID]time.Duration)
+func (l *Liveness) Observe(m *placement.Map, getCondition func(protocol.NodeID) Condition, now time.Duration) {
+	outages := make(map[protocol.NodeID]outage)
 	slotCounts := m.CountSlots()
 	holderCount, downHolderCount := 0, 0
 	for _, node := range m.Nodes {
 		holdsSlots := min(slotCounts[node.ID], 1)
 		holderCount += holdsSlots
-		if isWorking(node.ID) {
+		condition := getCondition(node.ID)
+		isDown := !condition.IsWorking()
+		previous, hadOutage := l.outages[node.ID]
+		mayLackVotes := condition == ConditionCatchingUp || condition == ConditionUnknown
+		if !isDown && !(hadOutage && mayLackVotes) {
 			continue
 		}
-		downHolderCount += holdsSlots
+		if isDown {
+			downHolderCount += holdsSlots
+		}
 		// Time spent in a large outage or in maintenance does not count, or the last servers to return would be replaced.
-		if since, wasDown := l.downSince[node.ID]; wasDown && !l.isSuspended && !node.IsInMaintenance() {
-			downSince[node.ID] = since
+		if hadOutage && !l.isSuspended && !node.IsInMaintenance() {
+			outages[node.ID] = outage{previous.startTime, isDown}
 		} else {
-			downSince[node.ID] = now
+			outages[node.ID] = outage{now, isDown}
 		}
 	}
-	*l = Liveness{now, len(m.Nodes), downSince, downHolderCount > getMaxDownCount(holderCount)}
+	*l = Liveness{now, len(m.Nodes), outages, downHolderCount > getMaxDownCount(holderCount)}
 }
 
 // IsSuspended reports whether too many servers are down for automatic replacement.
@@ -50,25 +64,24 @@ func (l *Liveness) IsSuspended() bool { return l.isSuspended }
 
 // IsDown reports whether the node did not work in the last round, or was added after it.
 func (l *Liveness) IsDown(id protocol.NodeID) bool {
-	_, isDown := l.downSince[id]
-	return isDown || int(id) > l.observedNodeCount
+	return l.outages[id].isDown || int(id) > l.observedNodeCount
 }
 
 // UpdateNodeStates marks the nodes of m as dead after timeout, or never if that is 0, and as active
-// when they work again. It returns the argument of placement.Map.Advance.
+// when they have caught up again. It returns the argument of placement.Map.Advance.
 func (l *Liveness) UpdateNodeStates(m *placement.Map, timeout time.Duration) (down map[protocol.NodeID]bool) {
 	down = make(map[protocol.NodeID]bool)
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
 		down[node.ID] = l.IsDown(node.ID)
-		since, wasObservedDown := l.downSince[node.ID]
-		isExpired := wasObservedDown && !l.isSuspended && !node.IsInMaintenance() && timeout > 0 && l.observedAt-since >= timeout
+		current, hasOutage := l.outages[node.ID]
+		isExpired := current.isDown && !l.isSuspended && !node.IsInMaintenance() && timeout > 0 && l.observedAt-current.startTime >= timeout
 		switch {
 		case isExpired && node.State == placement.StateActive:
 			node.State = placement.StateDead
 		case isExpired && node.State == placement.StateDraining:
 			node.State = placement.StateRemoved
-		case !down[node.ID] && node.State == placement.StateDead:
+		case !down[node.ID] && !hasOutage && node.State == placement.StateDead:
 			node.State = placement.StateActive
 		}
 	}

@@ -22,6 +22,38 @@ func buildTestMap(t testing.TB, nodeCount int) *placement.Map {
 	return m
 }
 
+func withFirstNodesDown(downCount int) func(protocol.NodeID) Condition {
+	return func(id protocol.NodeID) Condition {
+		if int(id) <= downCount {
+			return ConditionDown
+		}
+		return ConditionUp
+	}
+}
+
+func TestOutageLastsUntilTheServerHasCaughtUp(t *testing.T) {
+	m := buildTestMap(t, 100)
+	var l Liveness
+	for _, step := range []struct {
+		minute        time.Duration
+		condition     Condition
+		expectedState placement.NodeState
+	}{
+		{0, ConditionDown, placement.StateActive}, {5, ConditionCatchingUp, placement.StateActive}, {10, ConditionDown, placement.StateActive},
+		{14, ConditionUnknown, placement.StateActive}, {60, ConditionCatchingUp, placement.StateActive}, {61, ConditionDown, placement.StateDead},
+		{62, ConditionCatchingUp, placement.StateDead}, {63, ConditionRebuilding, placement.StateActive}, {64, ConditionDown, placement.StateActive},
+	} {
+		l.Observe(m, func(id protocol.NodeID) Condition {
+			if id == 1 {
+				return step.condition
+			}
+			return ConditionUp
+		}, step.minute*time.Minute)
+		require.Equal(t, step.condition == ConditionDown, l.UpdateNodeStates(m, 15*time.Minute)[1])
+		require.Equal(t, step.expectedState, m.GetNode(1).State, "minute=%d", step.minute)
+	}
+}
+
 func TestLivenessMarksOnlyIsolatedLongOutagesAsDead(t *testing.T) {
 	type probe struct{ minute, downCount int }
 	for name, test := range map[string]struct {
@@ -44,7 +76,7 @@ func TestLivenessMarksOnlyIsolatedLongOutagesAsDead(t *testing.T) {
 			m := buildTestMap(t, 100)
 			var l Liveness
 			for _, p := range test.probes {
-				l.Observe(m, func(id protocol.NodeID) bool { return int(id) > p.downCount }, time.Duration(p.minute)*time.Minute)
+				l.Observe(m, withFirstNodesDown(p.downCount), time.Duration(p.minute)*time.Minute)
 				l.UpdateNodeStates(m, test.timeout)
 			}
 			require.Len(t, slices.DeleteFunc(m.Nodes, func(node placement.Node) bool { return node.State != placement.StateDead }), test.expectedDeadCount)
@@ -57,7 +89,7 @@ func TestTimeoutStartsAgainAfterMaintenance(t *testing.T) {
 	m.GetNode(1).MaintenanceEnd = start.Add(time.Hour)
 	var l Liveness
 	for now := time.Duration(0); now < 2*time.Hour; now += time.Minute {
-		l.Observe(m, func(id protocol.NodeID) bool { return id > 2 }, now)
+		l.Observe(m, withFirstNodesDown(2), now)
 		require.True(t, l.UpdateNodeStates(m, 15*time.Minute)[1])
 		m.ExpireMaintenance(start.Add(now))
 		require.Equal(t, now >= 75*time.Minute, m.GetNode(1).State == placement.StateDead, now)

@@ -93,10 +93,13 @@ func (n *Node) applyProbe(probe Probe) {
 	}
 }
 
-// IsWorking is the input of Liveness. A full server works: replacing it would only fill others.
-func (n *Node) IsWorking() bool {
-	return n.Condition != ConditionDown && n.Condition != ConditionFailing && n.Condition != ConditionUnused
+// IsWorking reports whether a server in condition c can store data. A full server works: replacing it would only fill others.
+func (c Condition) IsWorking() bool {
+	return c != ConditionDown && c != ConditionFailing && c != ConditionUnused
 }
+
+// IsWorking is Condition.IsWorking.
+func (n *Node) IsWorking() bool { return n.Condition.IsWorking() }
 
 func (n *Node) isNearFull() bool { return n.Status != nil && n.Status.NearFull }
 

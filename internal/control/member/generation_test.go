@@ -20,7 +20,7 @@ func TestServersOfAnOlderGenerationAllowNoNewEpoch(t *testing.T) {
 	cluster, err := c.QueryCluster(t.Context(), controltest.Credentials)
 	require.NoError(t, err)
 	var liveness health.Liveness
-	liveness.Observe(cluster.Map, func(protocol.NodeID) bool { return true }, 0)
+	liveness.Observe(cluster.Map, func(protocol.NodeID) health.Condition { return health.ConditionUp }, 0)
 	m := cluster.Map.Clone()
 	m.Version, m.Nodes[0].State = m.Version+placement.VersionsPerGeneration, placement.StateRemoved
 	cluster.AdvanceMap(m, &liveness, 0)

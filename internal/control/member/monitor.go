@@ -75,7 +75,7 @@ func (m *monitor) runRound(ctx context.Context, clusterMap *placement.Map, perio
 	cluster := health.Assess(clusterMap, m.prober.ProbeInTurn(ctx, clusterMap, period))
 	previous := cmp.Or(m.latest.Load(), &observation{cluster: new(health.Cluster)})
 	next := &observation{cluster, cluster.Summarize(), previous.liveness}
-	next.liveness.Observe(clusterMap, func(id protocol.NodeID) bool { return cluster.Nodes[id-1].IsWorking() }, time.Since(control.ProcessStart))
+	next.liveness.Observe(clusterMap, func(id protocol.NodeID) health.Condition { return cluster.Nodes[id-1].Condition }, time.Since(control.ProcessStart))
 	if ctx.Err() == nil {
 		next.logChanges(previous)
 		m.latest.Store(next)

@@ -133,10 +133,13 @@ func (c *cluster) runControllerStep() {
 	leader := &c.controller
 	leader.isStepPending = false
 	observed := health.Assess(c.clusterMap, c.probeServers())
-	isWorking := func(node protocol.NodeID) bool {
-		return int(node) > len(c.servers) || observed.Nodes[node-1].IsWorking()
+	getCondition := func(node protocol.NodeID) health.Condition {
+		if int(node) > len(c.servers) {
+			return health.ConditionUp
+		}
+		return observed.Nodes[node-1].Condition
 	}
-	leader.liveness.Observe(c.addOtherPartitions(c.clusterMap), isWorking, c.now)
+	leader.liveness.Observe(c.addOtherPartitions(c.clusterMap), getCondition, c.now)
 	c.counters.addIf(leader.liveness.IsSuspended(), "membership: a probe suspended replacements")
 	c.updateMap(func(m *placement.Map) { observed.AdvanceMap(m, &leader.liveness, c.config.deadTimeout) })
 	// Only these two change the outcome of a later step without an event.
