@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The repair backlog has not emptied, and has {{ $value }} keys. See `ecstore repair status`.'
+      - alert: EcstoreTombstonesRetained
+        expr: ecstore_storage_tombstones > 100000 and increase(ecstore_repair_reclaimed_tombstones_total[1h]) == 0
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} keeps {{ $value }} records of deleted objects, and reclaims none. Start or replace the servers that are down.'
       - alert: EcstoreCatchUpStalled
         expr: ecstore_storage_voter_partitions < ecstore_storage_partitions
         for: 2h
