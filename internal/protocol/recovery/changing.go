@@ -146,10 +146,8 @@ func (r *Recovery) ListVersionsBefore(instant protocol.Instant) (found []protoco
 	}
 }
 
-// FindIncompleteVersions returns those of records whose version is neither complete, whatever its metadata, nor superseded.
-// It asks the other slots about those that are still in the backlog, and changes no key.
-func (r *Recovery) FindIncompleteVersions(records []protocol.Record) (incomplete []protocol.Record, _ error) {
-	var queried []protocol.Record
+// FindUnsettledVersions returns those of records whose version is still the confirmed one of a key in the backlog. It asks no other server.
+func (r *Recovery) FindUnsettledVersions(records []protocol.Record) (unsettled []protocol.Record, _ error) {
 	for _, record := range records {
 		current, err := r.host.GetKey(record.Key)
 		if err != nil {
@@ -157,8 +155,18 @@ func (r *Recovery) FindIncompleteVersions(records []protocol.Record) (incomplete
 		}
 		current.Consensus = nil
 		if current.NeedsRepair() && current.Confirmed.Version == record.State.ID.Version {
-			queried = append(queried, record)
+			unsettled = append(unsettled, record)
 		}
+	}
+	return unsettled, nil
+}
+
+// FindIncompleteVersions returns those of records whose version is neither complete, whatever its metadata, nor superseded.
+// It asks the other slots about those that are still in the backlog, and changes no key.
+func (r *Recovery) FindIncompleteVersions(records []protocol.Record) (incomplete []protocol.Record, _ error) {
+	queried, err := r.FindUnsettledVersions(records)
+	if err != nil {
+		return nil, err
 	}
 	query, err := r.queryInventory(r.host.GetPartition(), peerSet{slots: protocol.AllSlots}, listKeys(queried), nil)
 	if err != nil {

@@ -23,8 +23,10 @@ const (
 	// settleTimeout is how long a report waits for the confirms of the writes in flight.
 	settleTimeout         = timeout.HealthSettle
 	minSettlePollInterval = 25 * time.Millisecond
-	backlogPageSize       = 512
-	defectPageSize        = 32
+	// minQueryPollInterval is the first interval after which a report asks other servers. About a third of settleTimeout has then passed.
+	minQueryPollInterval = 8 * minSettlePollInterval
+	backlogPageSize      = 512
+	defectPageSize       = 32
 )
 
 // healthReporter answers wire.MessageHealth. It reads the backlog itself, so that a report does not
@@ -151,7 +153,7 @@ func (r *healthReporter) countChangingKeys(slots []health.SlotReport, requestTim
 }
 
 // waitForCompleteVersions reports whether the versions from before requestTime are complete or superseded before ctx ends.
-// The first wait lets most updates in flight settle, which saves the inventory query.
+// The first waits let the updates in flight settle. Under load every partition has some, and their queries would delay clients.
 func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protocol.PartitionID, requestTime protocol.Instant) bool {
 	host := r.getWorker(id).newHost(background.CPUPriorityReport)
 	defer host.processor.Release()
@@ -162,7 +164,11 @@ func (r *healthReporter) waitForCompleteVersions(ctx context.Context, id protoco
 		if !r.waitFor(ctx.Done(), interval) || ctx.Err() != nil {
 			return false
 		}
-		records, err = inspector.FindIncompleteVersions(records)
+		if interval < minQueryPollInterval {
+			records, err = inspector.FindUnsettledVersions(records)
+		} else {
+			records, err = inspector.FindIncompleteVersions(records)
+		}
 	}
 	return err == nil
 }
