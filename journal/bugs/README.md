@@ -8,6 +8,8 @@ Older files use [older terms](../README.md).
 
 ## Reads, writes and repair
 
+- [An empty server never caught up on hard disks](catch-up-livelocks-on-hard-disks.md)
+- [Each restart during an outage examined the whole backlog again](restart-repeats-the-backlog.md)
 - [A late reply to a first piece counted as a suspension of the proxy](extended-deadline-fakes-a-suspension.md)
 - [The handoffs of a first piece lasted for the whole upload](handoffs-last-for-a-whole-upload.md)
 - [Every hedged read verified an unfinished upload in full](hedges-verify-large-upload.md)
@@ -163,6 +165,7 @@ Older files use [older terms](../README.md).
 
 ## Membership and moves
 
+- [A server in a crash loop was never replaced](crash-loop-is-never-replaced.md)
 - [Switching off drained servers aborted a download](drain-aborts-a-download.md)
 - [One full holder blocks the replacement of four lost ones](full-holder-blocks-four-replacements.md)
 - [Planned moves lowered the tolerance of rack and host losses](planned-moves-lower-the-tolerance.md)

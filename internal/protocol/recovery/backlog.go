@@ -67,6 +67,16 @@ type repairPass struct {
 	incompleteCount int
 }
 
+// examinedPrefix is the part of the backlog that was examined before a peer stopped being ready. That peer catches up by itself,
+// so its return makes no work possible there while another is still missing.
+type examinedPrefix struct {
+	ready    protocol.SlotSet
+	sequence uint64
+	summary  BacklogSummary
+	// hasReturnedPeer makes the next pass examine the keys after sequence again.
+	hasReturnedPeer bool
+}
+
 // repairState is what a voter remembers between passes.
 type repairState struct {
 	markers markerCheck
@@ -84,6 +94,8 @@ type repairState struct {
 	peers peerView
 	// peersChanged makes the next retry look at every key again.
 	peersChanged bool
+	// beforeAbsence is nil unless a peer that was ready for the earlier examinations is absent, or has just returned.
+	beforeAbsence *examinedPrefix
 	// outageStart is since when too many slots are unreachable for two more losses, or 0.
 	outageStart time.Duration
 	// recent holds since when the server lacks its fragment of versions whose records keep changing,
@@ -179,13 +191,27 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	}
 	s.pass.repeatedQueries = startsOver || s.pass.isRetry && s.peersChanged
 	if s.pass.repeatedQueries {
-		s.peersChanged, s.examinedShared = false, 0
+		s.peersChanged, s.examinedShared, s.beforeAbsence = false, 0, nil
 	}
+	s.rewindToAbsence()
 	if !s.pass.isRetry {
 		s.pass.after = min(s.examinedAged, s.examinedShared)
 	}
 	s.pass.after, s.pass.hasRecords = max(s.pass.after, start), len(oldest) > 0
 	return nil
+}
+
+// rewindToAbsence forgets the examinations that lacked a peer which has since returned.
+func (s *repairState) rewindToAbsence() {
+	prefix := s.beforeAbsence
+	if prefix == nil || !prefix.hasReturnedPeer {
+		return
+	}
+	s.examinedShared, s.summary.ByFragments, s.summary.UnfoundObjects = prefix.sequence, prefix.summary.ByFragments, prefix.summary.UnfoundObjects
+	prefix.hasReturnedPeer = false
+	if prefix.ready&^s.peers.ready == 0 {
+		s.beforeAbsence = nil
+	}
 }
 
 func (r *Recovery) endPass(p *protocol.Partition) {
@@ -300,7 +326,15 @@ func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 	s.peers, s.nextProbe = peers, now+3*r.timing.GetRecoveryInterval()/2
 	// The loss of a peer makes no new work possible, unless this server inherits its turn.
 	inheritsTurn := previousRank >= degradedRanks && r.getRank(p) < degradedRanks
-	hasNewPeer := peers.ready&^previous.ready != 0 || len(peers.formerHolders) > len(previous.formerHolders)
+	newPeers := peers.ready &^ previous.ready
+	if s.beforeAbsence == nil && previous.ready&^peers.ready != 0 && previous.ready != protocol.AllSlots {
+		s.beforeAbsence = &examinedPrefix{ready: previous.ready, sequence: s.examinedShared, summary: s.summary}
+	}
+	if prefix := s.beforeAbsence; prefix != nil && peers.ready != protocol.AllSlots && peers.epoch == previous.epoch {
+		prefix.hasReturnedPeer = prefix.hasReturnedPeer || newPeers&prefix.ready != 0
+		newPeers &^= prefix.ready
+	}
+	hasNewPeer := newPeers != 0 || len(peers.formerHolders) > len(previous.formerHolders)
 	if s.isWaiting && (hasNewPeer || peers.needsHandoffs != previous.needsHandoffs || inheritsTurn) {
 		s.peersChanged = true
 	}

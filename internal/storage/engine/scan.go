@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
@@ -108,9 +109,10 @@ func (s *Store) ScanUnsettled(partition protocol.PartitionID, filter Filter, omi
 	start := s.ResolvePosition(after)
 	feed := s.snapshotFeed(partition, filter, omitted, start, max(limit, minFeedLength))
 	page := Page{Next: Position{s.options.Boot, start}, HasMore: true}
+	startTime := time.Now()
 	for index := range feed.changes {
 		next := &feed.changes[index]
-		if len(page.Records) == limit {
+		if len(page.Records) == limit || len(page.Records) > 0 && time.Since(startTime) >= protocol.MaxPageTime {
 			return page, nil
 		}
 		var item Item

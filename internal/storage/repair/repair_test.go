@@ -354,6 +354,38 @@ func testBacklogWaitsForADownServerWithoutWork(t *testing.T) {
 	require.EqualValues(t, keyCount, c.servers[1].service.GetStatus().UnsettledKeys)
 }
 
+func TestRestartDuringAnOutageRepeatsNoExamination(t *testing.T) {
+	virtualtime.Test(t, testRestartDuringAnOutageRepeatsNoExamination)
+}
+
+func testRestartDuringAnOutageRepeatsNoExamination(t *testing.T) {
+	c := startCluster(t, 1, testTiming)
+	const oldKeyCount, newKeyCount = 50, 5
+	holders := c.getHolders("b/any")
+	// Slots 0 and 1 examine the keys of partition 0, and keep that turn throughout.
+	countExamined := func() int64 {
+		return holders[0].service.GetStatus().Repair.ExaminedKeys + holders[1].service.GetStatus().Repair.ExaminedKeys
+	}
+	settleTime := 30 * c.timing.Deadline
+	c.stop(holders[13])
+	c.putObjects("old", oldKeyCount)
+	time.Sleep(settleTime)
+	c.stop(holders[12])
+	time.Sleep(settleTime)
+	c.putObjects("new", newKeyCount)
+	time.Sleep(settleTime)
+	examinedCount := countExamined()
+	require.GreaterOrEqual(t, examinedCount, int64(oldKeyCount+newKeyCount))
+
+	c.start(holders[12])
+	time.Sleep(settleTime)
+	require.Less(t, countExamined()-examinedCount, int64(oldKeyCount))
+	require.Zero(t, holders[0].service.GetStatus().Repair.ObjectsByFragments[12], "the counts from the absence are outdated")
+	c.start(holders[13])
+	c.waitForRepair()
+	c.checkObjects()
+}
+
 func TestLaggingVoterGetsWhatItMissed(t *testing.T) {
 	virtualtime.Test(t, testLaggingVoterGetsWhatItMissed)
 }
