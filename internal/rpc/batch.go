@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"sync"
-
 	"ecstore/internal/base/buffer"
 )
 
@@ -36,6 +34,8 @@ type stagedMessage struct {
 	channel     *clientChannel
 	receiver    Receiver
 	token, size uint32
+	// offset is that of the draft, and nextIndex that of the next message of the connection or 0. The flusher sets both.
+	offset, nextIndex uint32
 }
 
 func (l *messageList) clearMessages() {
@@ -61,7 +61,7 @@ func (b *Batch) Send(peer *Peer, lane Lane, encoder Encoder, expectedSize int, r
 	group := b.findGroup(target)
 	data, err := appendDraft(group.data, encoder)
 	if err == nil {
-		group.messages = append(group.messages, stagedMessage{channel, receiver, token, uint32(len(data) - len(group.data))})
+		group.messages = append(group.messages, stagedMessage{channel: channel, receiver: receiver, token: token, size: uint32(len(data) - len(group.data))})
 		group.data = data
 	}
 	return err
@@ -89,74 +89,3 @@ func (b *Batch) Flush() {
 	}
 }
 
-// stagingQueue holds the messages that a flusher has yet to queue on their connections.
-type stagingQueue struct {
-	mutex   sync.Mutex
-	pending messageList
-	// isClosed changes under both mutexes.
-	isClosed bool
-
-	// drainMutex protects drained, and keeps the messages in order.
-	drainMutex sync.Mutex
-	drained    messageList
-}
-
-func (f *flusher) stageMessages(list *messageList) {
-	q := &f.staging
-	q.mutex.Lock()
-	isFirst, isClosed := len(q.pending.messages) == 0, q.isClosed
-	q.pending.messages, q.pending.data = append(q.pending.messages, list.messages...), append(buffer.Grow(q.pending.data, len(list.data)), list.data...)
-	q.mutex.Unlock()
-	if isClosed {
-		q.drainMessages()
-	} else if isFirst {
-		f.requestSweep()
-	}
-}
-
-// drainMessages queues the pending messages on their connections.
-func (q *stagingQueue) drainMessages() {
-	q.drainMutex.Lock()
-	defer q.drainMutex.Unlock()
-	q.mutex.Lock()
-	q.pending, q.drained = q.drained, q.pending
-	q.mutex.Unlock()
-	data := q.drained.data
-	for index := range q.drained.messages {
-		message := &q.drained.messages[index]
-		draft := pendingFrame{data: data[:message.size], isBorrowed: true}
-		err := message.channel.enqueueMessage(draft, message.receiver, message.token)
-		if err != nil {
-			// The channel may have closed long ago, and then has to be replaced.
-			err = message.channel.peer.sendMessage(message.channel.connection.lane, Bytes(draft.data[headerSize:]), len(draft.data), message.receiver, message.token)
-		}
-		if err != nil && message.receiver != nil {
-			q.failMessage(*message, err)
-		}
-		data = data[message.size:]
-	}
-	q.drained.clearMessages()
-}
-
-// failMessage uses a new goroutine, because the caller may hold a lock that the receiver needs.
-func (q *stagingQueue) failMessage(message stagedMessage, err error) {
-	deliverError := func() { message.receiver.Receive(message.token, nil, err) }
-	if q.isClosed {
-		go deliverError()
-	} else {
-		message.channel.peer.client.goroutines.Go(deliverError)
-	}
-}
-
-// closeQueue follows the closing of the connections. It fails the pending messages, and makes Flush fail later ones.
-func (q *stagingQueue) closeQueue() {
-	for isClosed := false; !isClosed; {
-		q.drainMessages()
-		q.drainMutex.Lock()
-		q.mutex.Lock()
-		isClosed = q.isClosed || len(q.pending.messages) == 0
-		q.isClosed = isClosed
-		q.mutex.Unlock()
-		q.drainMutex.Unlock()
-	}
-}

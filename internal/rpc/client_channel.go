@@ -56,29 +56,44 @@ func (c *clientChannel) bindRouteLocked(target route) {
 func (c *clientChannel) enqueueMessage(draft pendingFrame, receiver Receiver, token uint32) error {
 	connection := c.connection
 	connection.mutex.Lock()
+	if err := c.admitMessageLocked(receiver); err != nil {
+		connection.mutex.Unlock()
+		return err
+	}
+	c.appendMessageLocked(draft, receiver, token)
+	callCount := 0
+	if receiver != nil {
+		callCount = 1
+	}
+	connection.requestFlushAndUnlock(callCount)
+	return nil
+}
+
+// admitMessageLocked returns why the channel accepts no message for receiver, or nil. It updates stagingFlusher.
+func (c *clientChannel) admitMessageLocked(receiver Receiver) error {
 	err := c.getError()
 	var stagingFlusher *flusher
 	switch {
 	case err != nil:
-	case connection.lane.isBatched() && !c.exceedsLimitsLocked(2):
-		stagingFlusher = connection.flusher
+	case c.connection.lane.isBatched() && !c.exceedsLimitsLocked(2):
+		stagingFlusher = c.connection.flusher
 	case c.exceedsLimitsLocked(1) && (receiver != nil || c.exceedsSizeLimitLocked(1)):
 		err = ErrQueueFull
 	}
 	if c.stagingFlusher.Load() != stagingFlusher {
 		c.stagingFlusher.Store(stagingFlusher)
 	}
-	if err != nil {
-		connection.mutex.Unlock()
-		return err
-	}
-	c.appendMessageLocked(draft, receiver, token)
-	if receiver == nil && connection.queuedSize.Load() < maxSweepSize {
-		connection.deferFlushAndUnlock(notificationDelay)
+	return err
+}
+
+// requestFlushAndUnlock follows the queueing of callCount calls, and of any notifications.
+func (c *clientConnection) requestFlushAndUnlock(callCount int) {
+	if callCount == 0 && c.queuedSize.Load() < maxSweepSize {
+		c.deferFlushAndUnlock(notificationDelay)
 	} else {
-		connection.scheduleFlushAndUnlock()
+		c.callCount += int32(callCount)
+		c.scheduleFlushAndUnlock()
 	}
-	return nil
 }
 
 // exceedsSizeLimitLocked reports whether factor times the queued bytes reach their limit.
@@ -92,28 +107,34 @@ func (c *clientChannel) exceedsLimitsLocked(factor int) bool {
 }
 
 func (c *clientChannel) appendMessageLocked(draft pendingFrame, receiver Receiver, token uint32) {
+	kind, callID := c.registerCallLocked(receiver, token)
+	if !c.blocker.shouldDropOutbound() {
+		c.connection.enqueueLocked(draft, kind, callID)
+		c.connection.chargeQueueLocked()
+	}
+}
+
+// registerCallLocked returns the header fields of a new message, which is a notification if receiver is nil.
+func (c *clientChannel) registerCallLocked(receiver Receiver, token uint32) (_ frameKind, callID uint64) {
 	connection := c.connection
 	connection.lastUseTick = connection.tick
-	kind, callID := kindNotification, uint64(0)
-	if receiver != nil {
-		c.callCount++
-		if c.callCount == 1 {
-			c.waitingSince = readClock()
-			if connection.calls.countCalls() == 0 {
-				connection.restartSilenceLocked(c.waitingSince)
-			}
-		}
-		kind, callID = kindRequest, connection.calls.addCall(pendingCall{
-			receiver: receiver, channel: c, token: token, startTick: connection.tick, earliestStart: connection.silentSince,
-		})
-		if connection.flusher != nil && connection.lane.isBatched() {
-			callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
+	if receiver == nil {
+		return kindNotification, c.id.tagCallID(0)
+	}
+	c.callCount++
+	if c.callCount == 1 {
+		c.waitingSince = readClock()
+		if connection.calls.countCalls() == 0 {
+			connection.restartSilenceLocked(c.waitingSince)
 		}
 	}
-	if !c.blocker.shouldDropOutbound() {
-		connection.enqueueLocked(draft, kind, c.id.tagCallID(callID))
-		connection.chargeQueueLocked()
+	callID = connection.calls.addCall(pendingCall{
+		receiver: receiver, channel: c, token: token, startTick: connection.tick, earliestStart: connection.silentSince,
+	})
+	if connection.flusher != nil && connection.lane.isBatched() {
+		callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
 	}
+	return kindRequest, c.id.tagCallID(callID)
 }
 
 // addChannelLocked returns a new channel to peer, which the caller binds and publishes.

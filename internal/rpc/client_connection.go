@@ -59,6 +59,9 @@ type clientConnection struct {
 	silentSinceTick int
 	lastUseTick     int
 	load            stripeLoad
+
+	// staged belongs to the stagingQueue of the flusher.
+	staged stagedChain
 }
 
 func (c *clientConnection) restartSilenceLocked(now time.Duration) {

@@ -89,8 +89,6 @@ type pendingFrame struct {
 	data []byte
 	// payloadChecksum is valid from minAttachSize bytes of data on.
 	payloadChecksum uint32
-	// isBorrowed says that data is not a pooled buffer of its own.
-	isBorrowed bool
 }
 
 // appendDraft appends an unwritten header and the payload of encoder, which may be nil.

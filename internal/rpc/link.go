@@ -66,7 +66,7 @@ type link struct {
 	// queuedSize is the length of batch, queue and tail. It may be read without mutex.
 	queuedSize atomic.Int64
 	frameCount int32
-	// callCount counts the requests for a sweep since the last.
+	// callCount counts the frames that have asked for the next sweep.
 	callCount int32
 	isClosed  bool
 	// isScheduled and isDeferred record membership in the flusher's two lists.
@@ -118,20 +118,19 @@ func (l *link) encodeDraft(encoder Encoder, expectedSize int) (pendingFrame, err
 // isAttachable reports whether data is queued without a copy. The capacity condition keeps memory proportional to queuedSize.
 func isAttachable(data []byte) bool { return len(data) >= minAttachSize && 4*len(data) >= cap(data) }
 
-// enqueueLocked queues draft as a frame, and takes ownership of it unless it is borrowed.
+// enqueueLocked queues draft as a frame, and takes ownership of it.
 func (l *link) enqueueLocked(draft pendingFrame, kind frameKind, callID uint64) {
-	if !draft.isBorrowed && isAttachable(draft.data) {
+	if isAttachable(draft.data) {
 		l.attachChunkLocked(draft.finishFrame(kind, callID))
 		return
 	}
 	if l.isClosed {
 		return
 	}
-	l.appendFramesLocked(frameList{draft.data, 0, 1})
+	l.queuedSize.Add(int64(len(draft.data)))
+	l.copyFramesLocked(frameList{draft.data, 0, 1})
 	writeHeader(l.tail[l.lastOffset:], kind, callID)
-	if !draft.isBorrowed {
-		buffer.Put(draft.data)
-	}
+	buffer.Put(draft.data)
 }
 
 // enqueueFramesAndLock takes ownership of frames, which may be empty, and returns with the mutex held.
@@ -144,15 +143,15 @@ func (l *link) enqueueFramesAndLock(frames frameList) {
 	}
 	l.mutex.Lock()
 	if frames.count > 0 && !l.isClosed {
-		l.appendFramesLocked(frames)
+		l.queuedSize.Add(int64(len(frames.data)))
+		l.copyFramesLocked(frames)
 	}
 	buffer.Put(frames.data)
 }
 
-// appendFramesLocked copies frames to the tail of an open link.
-func (l *link) appendFramesLocked(frames frameList) {
+// copyFramesLocked copies frames to the tail of an open link. The caller adds them to queuedSize.
+func (l *link) copyFramesLocked(frames frameList) {
 	size := len(frames.data)
-	l.queuedSize.Add(int64(size))
 	l.frameCount += int32(frames.count)
 	if l.tail == nil {
 		l.tail = buffer.Get(max(firstChunkSize, size))[:0]
@@ -193,7 +192,7 @@ func (l *link) scheduleFlushAndUnlock() {
 		return
 	}
 	wasScheduled := l.isScheduled
-	l.isScheduled, l.callCount = true, l.callCount+1
+	l.isScheduled = true
 	l.mutex.Unlock()
 	if !wasScheduled {
 		l.flusher.scheduleLink(l)

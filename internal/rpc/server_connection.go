@@ -41,6 +41,7 @@ func (c Call) Reply(encoder Encoder) {
 	}
 	connection.mutex.Lock()
 	connection.enqueueLocked(draft, kind, c.getReplyID())
+	connection.callCount++
 	connection.scheduleFlushAndUnlock()
 }
 
