@@ -88,19 +88,39 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 
 // Receive implements rpc.Receiver.
 func (r *Run) Receive(token uint32, payload []byte, err error) {
+	r.ReceiveAt(token, payload, err, getUptime())
+}
+
+// ReceiveAt implements rpc.BatchReceiver.
+func (r *Run) ReceiveAt(packed uint32, payload []byte, err error, arrived time.Duration) {
+	token := callToken(packed)
 	r.mutex.Lock()
-	isEarly := err == nil && r.hold.countReply(callToken(token))
-	if isEarly && r.holdReply(callToken(token), payload) || r.postponeOutcome(callToken(token), payload, err) {
+	// A refusal is not held, because the Operation may have to replace its request.
+	isEarly := err == nil && !wire.IsRefusal(payload) && r.hold.countReply(token)
+	if isEarly && r.holdReply(token, payload, arrived) {
+		r.mutex.Unlock()
+		return
+	}
+	if r.operation != nil {
+		r.prefetchEvent()
+	}
+	if r.postponeOutcome(token, payload, err) {
 		r.mutex.Unlock()
 		return
 	}
 	r.references++
 	defer r.dropReference()
+	if r.operation == nil && token.getClass() != classFetch {
+		// Only the latency of this reply matters.
+		r.now = max(r.now, arrived)
+		r.handleOutcome(token, payload, err, arrived)
+		return
+	}
 	r.beginEvent()
 	if !isEarly {
 		r.releaseHeldReplies()
 	}
-	r.handleOutcome(callToken(token), payload, err, r.now)
+	r.handleOutcome(token, payload, err, arrived)
 	r.endEvent()
 }
 
@@ -111,13 +131,15 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 	if token.getReroutes() != r.reroutes[slot] {
 		return
 	}
-	class, reply := token.getClass(), &r.event.reply
+	class := token.getClass()
 	if class == classPing {
 		r.handlePingOutcome(token, payload, err)
 		return
 	}
 	r.outstanding[class].Remove(slot)
+	var reply *protocol.Reply
 	if err == nil && (r.operation != nil || class == classFetch) {
+		reply = &r.event.reply
 		err = wire.DecodeSimilarReply(payload, reply, &r.described)
 	}
 	if err == nil {

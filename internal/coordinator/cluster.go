@@ -15,6 +15,7 @@ import (
 
 // Config configures a Cluster.
 type Config struct {
+	// Client may be nil in a Cluster that contacts no server.
 	Client *rpc.Client
 	// GetMap returns the newest cluster map. It is called for every operation.
 	GetMap func() *placement.Map
@@ -59,16 +60,16 @@ type view struct {
 	nodes      []atomic.Pointer[Node]
 }
 
-var processStart = time.Now()
-
-// getUptime reads the monotonic clock.
-func getUptime() time.Duration { return time.Since(processStart) }
+// getUptime reads the monotonic clock, which is that of the transport.
+func getUptime() time.Duration { return rpc.ReadClock() }
 
 // NewCluster returns a Cluster. config.GetMap must already return a map.
 func NewCluster(config Config) *Cluster {
 	cluster := &Cluster{config: config}
 	cluster.view.Store(&view{})
-	config.Client.FollowReplyLatency(cluster.getBatchingLatency)
+	if config.Client != nil {
+		config.Client.FollowReplyLatency(cluster.getBatchingLatency)
+	}
 	cluster.learned = make([]atomic.Pointer[protocol.Assignment], len(config.GetMap().Partitions))
 	return cluster
 }

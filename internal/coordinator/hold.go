@@ -6,6 +6,7 @@ import (
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/rpc"
 )
 
 // The replies to one fan-out arrive on as many goroutines, and each would move the Operation's
@@ -38,12 +39,17 @@ func (h *replyHold) countReply(token callToken) (isEarly bool) {
 	return isEarly
 }
 
+// maxHeldSize admits a reply with a marker and typical metadata, but none with fragments worth their copy.
+const maxHeldSize = 512
+
 // heldReply has the size of two cache lines. That suffices for a reply without a marker or fragments.
 type heldReply struct {
 	arrived time.Duration
 	token   callToken
-	length  uint8
-	payload [115]byte
+	length  uint16
+	// longOffset is the position of the payload in Run.longReplies, if it exceeds payload.
+	longOffset uint16
+	payload    [112]byte
 }
 
 // setReplyQuota ends the event e.
@@ -53,6 +59,9 @@ func (r *Run) setReplyQuota(e *event) {
 		r.hold.quota = protocol.CommitQuorum - 1
 	case e.lastKind == protocol.RequestRead && e.callCount >= protocol.VoteQuorum && r.contacted.Count() == e.callCount:
 		r.hold.quota = protocol.VoteQuorum - 1
+	case e.lastKind == protocol.RequestLand && e.callCount == protocol.SlotCount && r.lane == rpc.LaneInteractive && !r.hasSlowSlots:
+		// Without handoffs, a write needs the fragments of all slots.
+		r.hold, r.isCommitting = replyHold{quota: protocol.SlotCount - 1}, false
 	case e.lastKind != protocol.RequestRead && e.callCount >= protocol.SlotCount:
 		r.isCommitting = e.lastKind == protocol.RequestCommit
 		r.hold = replyHold{quota: protocol.CommitQuorum - 1, isCommit: r.isCommitting, tag: e.lastTag}
@@ -64,17 +73,22 @@ func (r *Run) setReplyQuota(e *event) {
 }
 
 // holdReply reports whether it kept the reply for releaseHeldReplies.
-func (r *Run) holdReply(token callToken, payload []byte) bool {
+func (r *Run) holdReply(token callToken, payload []byte, arrived time.Duration) bool {
 	slot := token.getSlot()
 	if r.hold.isOfEarlierStep(token) {
 		slot = protocol.Slot(protocol.SlotCount + (r.hold.slots &^ protocol.AllSlots).Count())
 	}
-	if int(slot) >= len(r.heldReplies) || r.hold.slots.Contains(slot) || len(payload) > len(heldReply{}.payload) {
+	if int(slot) >= len(r.heldReplies) || r.hold.slots.Contains(slot) || len(payload) > maxHeldSize {
 		return false
 	}
 	r.hold.slots.Add(slot)
 	reply := &r.heldReplies[slot]
-	reply.arrived, reply.token, reply.length = getUptime(), token, uint8(copy(reply.payload[:], payload))
+	reply.arrived, reply.token, reply.length = arrived, token, uint16(len(payload))
+	if len(payload) <= len(reply.payload) {
+		copy(reply.payload[:], payload)
+	} else {
+		reply.longOffset, r.longReplies = uint16(len(r.longReplies)), append(r.longReplies, payload...)
+	}
 	return true
 }
 
@@ -87,12 +101,11 @@ func (r *Run) releaseHeldReplies() {
 	}
 	for slot := range held.All() {
 		reply := &r.heldReplies[slot]
-		r.handleOutcome(reply.token, reply.payload[:reply.length], nil, reply.arrived)
+		payload := reply.payload[:]
+		if int(reply.length) > len(payload) {
+			payload = r.longReplies[reply.longOffset:]
+		}
+		r.handleOutcome(reply.token, payload[:reply.length], nil, reply.arrived)
 	}
-}
-
-// PrefetchReceive implements rpc.ReceiverPrefetcher.
-func (r *Run) PrefetchReceive(token uint32) {
-	prefetch.OwnValue(&r.hold)
-	prefetch.OwnValue(&r.heldReplies[callToken(token).getSlot()%protocol.SlotCount])
+	r.longReplies = r.longReplies[:0]
 }

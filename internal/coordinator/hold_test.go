@@ -14,7 +14,7 @@ import (
 
 func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
 	for kind, quorum := range map[protocol.RequestKind]protocol.Slot{
-		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestLand: protocol.CommitQuorum,
+		protocol.RequestRead: protocol.VoteQuorum, protocol.RequestReserve: protocol.CommitQuorum,
 	} {
 		f := newFixture(t, 0)
 		f.startOperation(kind, protocol.SlotCount, int(quorum), protocol.SlotCount)
@@ -28,12 +28,53 @@ func TestRepliesAreHeldUntilAQuorumHasArrived(t *testing.T) {
 	}
 }
 
+func TestLandRepliesWaitForAllSlotsUnlessOneIsSlow(t *testing.T) {
+	for hasSlowSlots, quorum := range map[bool]protocol.Slot{false: protocol.SlotCount, true: protocol.CommitQuorum} {
+		f := newFixture(t, 0)
+		f.run.hasSlowSlots = hasSlowSlots
+		f.startOperation(protocol.RequestLand, protocol.SlotCount, int(quorum), protocol.SlotCount)
+		f.deliverReplies(0, quorum-1)
+		f.requireOutcomes()
+		f.deliverReplies(quorum-1, quorum)
+		f.requireOutcomes(listReplies(quorum)...)
+		<-f.executed
+	}
+}
+
+func TestWakeTimerLeavesCommitRepliesHeld(t *testing.T) {
+	f := newFixture(t, 0)
+	f.startOperation(protocol.RequestCommit, protocol.SlotCount, protocol.CommitQuorum, protocol.SlotCount)
+	f.deliverReplies(0, 2)
+	f.run.mutex.Lock()
+	f.run.WakeAfter(0)
+	f.run.mutex.Unlock()
+	f.run.handleTimer()
+	f.requireOutcomes(outcome{kind: "timer"})
+	f.deliverReplies(2, protocol.SlotCount-1)
+	<-f.executed
+	f.requireOutcomes(append([]outcome{{kind: "timer"}}, listReplies(protocol.CommitQuorum)...)...)
+}
+
+func TestHeldRepliesOfDifferentLengthsArriveIntact(t *testing.T) {
+	f := newFixture(t, 0)
+	f.startOperation(protocol.RequestRead, protocol.VoteQuorum, protocol.VoteQuorum, protocol.VoteQuorum)
+	var expected []string
+	for slot, length := range []int{400, 1, 200, 300, 2} {
+		f.requireOutcomes()
+		expected = append(expected, strings.Repeat(string(rune('a'+slot)), length))
+		f.deliverOutcome(protocol.Slot(slot), &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{expected[slot]}}}, nil)
+	}
+	<-f.executed
+	require.Equal(t, expected, f.operation.values)
+}
+
 func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
 	for name, test := range map[string]struct {
 		trigger  func(*fixture)
 		expected outcome
 	}{
-		"error": {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{}, rpc.ErrConnectionLost) }, outcome{"error", 2}},
+		"error":   {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{}, rpc.ErrConnectionLost) }, outcome{"error", 2}},
+		"refusal": {func(f *fixture) { f.deliverOutcome(2, &protocol.Reply{Status: protocol.StatusOverloaded}, nil) }, outcome{"reply", 2}},
 		"hedge timer": {func(f *fixture) {
 			f.run.mutex.Lock()
 			f.run.schedule.hedge = 0
@@ -55,7 +96,7 @@ func TestOtherEventsReleaseHeldRepliesFirst(t *testing.T) {
 }
 
 func TestLongReplyOvertakesHeldOnes(t *testing.T) {
-	longReply := &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{strings.Repeat("x", len(heldReply{}.payload))}}}
+	longReply := &protocol.Reply{State: protocol.State{Values: [protocol.RegisterCount]string{strings.Repeat("x", maxHeldSize)}}}
 	f := newFixture(t, 0)
 	f.startOperation(protocol.RequestRead, protocol.VoteQuorum, 2, 2)
 	f.deliverReplies(0, 2)

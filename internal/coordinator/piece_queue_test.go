@@ -52,9 +52,8 @@ type modelNetwork struct {
 }
 
 func runWithNetwork(t *testing.T, nodeCount int, test func(*testing.T, *modelNetwork)) {
-	defer func(original time.Time) { processStart = original }(processStart)
 	synctest.Test(t, func(t *testing.T) {
-		processStart = time.Now().Add(-time.Hour)
+		time.Sleep(time.Hour - getUptime()) // Virtual time begins before the origin of the uptime.
 		m := &modelNetwork{cluster: &Cluster{config: Config{Timing: protocol.DefaultTiming}}, shared: modelLink{rate: fastRate}}
 		for range nodeCount {
 			node := &Node{cluster: m.cluster, Peer: new(rpc.Peer)}

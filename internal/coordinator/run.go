@@ -54,6 +54,7 @@ type Run struct {
 	isCompletionDue bool
 	// hasSlowSlots says that the Operation may not wait for all slots.
 	hasSlowSlots bool
+	priority     admission.Priority
 	now          time.Duration
 	schedule     schedule
 	sentAt       [protocol.MaxSourceCount]time.Duration
@@ -73,7 +74,6 @@ type Run struct {
 	lane    rpc.Lane
 	// shortLane is the connection of LaneInteractive that the Run uses.
 	shortLane rpc.Lane
-	priority  admission.Priority
 	partition protocol.PartitionID
 	joining   protocol.SlotSet
 	result    resultChannel
@@ -82,6 +82,8 @@ type Run struct {
 	completer Completer
 	timer     *time.Timer
 
+	// longReplies holds the payloads that do not fit in their entry of heldReplies.
+	longReplies []byte
 	// heldReplies has an entry for each slot, and further ones for the late replies of an earlier step.
 	heldReplies [protocol.SlotCount + protocol.MaxUnavailableSlots]heldReply
 

@@ -33,17 +33,19 @@ type recordingOperation struct {
 	finishedAt          int
 	hasExceededDeadline bool
 	timers              []quorum.Timer
+	values              []string
 }
 
 func (o *recordingOperation) Start() {
 	for slot := range protocol.Slot(o.slotCount) {
-		if !o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key"}) {
+		if !o.sender.Send(slot, 0, &protocol.Request{Kind: o.kind, Key: "key", Consensus: new(protocol.Consensus)}) {
 			o.HandleError(slot, 0)
 		}
 	}
 }
 
-func (o *recordingOperation) HandleReply(slot protocol.Slot, _ quorum.Tag, _ *protocol.Reply) {
+func (o *recordingOperation) HandleReply(slot protocol.Slot, _ quorum.Tag, reply *protocol.Reply) {
+	o.values = append(o.values, reply.State.Values[0])
 	o.outcomes, o.endedCount = append(o.outcomes, outcome{"reply", slot}), o.endedCount+1
 }
 

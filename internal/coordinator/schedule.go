@@ -33,7 +33,11 @@ type schedule struct {
 }
 
 func (s *schedule) getNextEvent() time.Duration {
-	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.wake, s.deadline), cmp.Or(s.landingEnd, s.deadline))
+	return min(s.getNextTimeout(), cmp.Or(s.wake, s.deadline))
+}
+
+func (s *schedule) getNextTimeout() time.Duration {
+	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.landingEnd, s.deadline))
 }
 
 // WakeAfter implements quorum.Sender.
@@ -97,6 +101,7 @@ func (r *Run) checkLanding() {
 // handleTimer goes by the schedule alone, so a call left over from an earlier use does no harm.
 func (r *Run) handleTimer() {
 	r.mutex.Lock()
+	r.prefetchEvent()
 	if r.operation == nil || r.postponeEvents() {
 		r.mutex.Unlock()
 		return
@@ -123,7 +128,10 @@ func (r *Run) handleTimer() {
 	}
 	if due := s.getNextEvent(); r.now >= due {
 		s.replyTimeout = r.cluster.config.Timing.PostponeReplyTimeout(s.replyTimeout, due, r.now, s.deadline)
-		r.hasSlowSlots = true
+	}
+	// A TimerWake shows no late reply, and may be left over from a wait that a reply has ended.
+	if isLate := r.now >= s.getNextTimeout(); isLate || s.wake != 0 && r.now >= s.wake && !r.isCommitting {
+		r.hasSlowSlots = r.hasSlowSlots || isLate
 		r.releaseHeldReplies()
 	}
 	switch {

@@ -88,4 +88,3 @@ func (b *Batch) Flush() {
 		}
 	}
 }
-

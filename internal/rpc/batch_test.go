@@ -14,7 +14,7 @@ import (
 func newStagingPeer(t *testing.T, config ClientConfig, address string, isSweeping bool) *Peer {
 	peer := newTestPeer(t, config, address)
 	f := &flusher{wakeup: make(chan struct{}, 1)}
-	f.pacer.windowStartTime = readClock() + time.Hour
+	f.pacer.windowStartTime = ReadClock() + time.Hour
 	f.pacer.interval.Store(int64(minSweepInterval))
 	peer.client.flushers.flushers = []*flusher{f}
 	stop, stopped := make(chan struct{}), make(chan struct{})

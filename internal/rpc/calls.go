@@ -25,7 +25,7 @@ type pendingCall struct {
 	generation uint32
 	// startTick is the connection's watchdog tick count when the call was accepted.
 	startTick int
-	// earliestStart is a readClock value from before that.
+	// earliestStart is a ReadClock value from before that.
 	earliestStart time.Duration
 }
 

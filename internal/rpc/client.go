@@ -90,7 +90,7 @@ type dialKey struct {
 }
 
 type pendingDial struct {
-	// done is closed after the handshake or its failure. expiry is a readClock value.
+	// done is closed after the handshake or its failure. expiry is a ReadClock value.
 	done   chan struct{}
 	expiry time.Duration
 }
@@ -186,7 +186,7 @@ func (c *Client) replaceChannel(peer *Peer, lane Lane, stripe int, previous *cli
 }
 
 func (c *Client) startConnectionLocked(peer *Peer, lane Lane, stripe int) *clientChannel {
-	connection := &clientConnection{config: &c.config, stripe: stripe, load: stripeLoad{windowStartTime: readClock(), lastBusyTime: readClock()}}
+	connection := &clientConnection{config: &c.config, stripe: stripe, load: stripeLoad{windowStartTime: ReadClock(), lastBusyTime: ReadClock()}}
 	connection.initializeLink(lane, c.config.StallTimeout)
 	connection.budget = &c.queues[lane]
 	connection.dialed = connection.addChannelLocked(peer)
@@ -207,7 +207,7 @@ func (c *Client) startConnectionLocked(peer *Peer, lane Lane, stripe int) *clien
 
 // planDialLocked returns the function that connects connection, or merges it into another.
 func (c *Client) planDialLocked(connection *clientConnection) func() error {
-	key, now := dialKey{connection.dialed.peer.hostName, connection.lane, connection.stripe}, readClock()
+	key, now := dialKey{connection.dialed.peer.hostName, connection.lane, connection.stripe}, ReadClock()
 	if earlier := c.dials[key]; earlier != nil && now < earlier.expiry {
 		return func() error {
 			if err := c.shareDial(connection, earlier); err != nil {

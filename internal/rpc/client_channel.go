@@ -31,7 +31,7 @@ type clientChannel struct {
 	// The padding puts the fields that every call changes on a cache line of their own.
 	_         [prefetch.LineBytes]byte
 	callCount int
-	// waitingSince is the readClock value of the last reply or the first outstanding call, whichever is later.
+	// waitingSince is the ReadClock value of the last reply or the first outstanding call, whichever is later.
 	waitingSince time.Duration
 	_            [24]byte
 }
@@ -123,7 +123,7 @@ func (c *clientChannel) registerCallLocked(receiver Receiver, token uint32) (_ f
 	}
 	c.callCount++
 	if c.callCount == 1 {
-		c.waitingSince = readClock()
+		c.waitingSince = ReadClock()
 		if connection.calls.countCalls() == 0 {
 			connection.restartSilenceLocked(c.waitingSince)
 		}
@@ -204,7 +204,7 @@ func (c *Client) findRouteLocked(peer *Peer, lane Lane, stripe int) (*clientConn
 func (c *Client) shareDial(connection *clientConnection, earlier *pendingDial) error {
 	select {
 	case <-earlier.done:
-	case <-time.After(earlier.expiry - readClock()):
+	case <-time.After(earlier.expiry - ReadClock()):
 	case <-connection.lifetime.Done():
 	}
 	c.mutex.Lock()

@@ -42,14 +42,14 @@ type clientConnection struct {
 	routes []route
 	// reportsUtilization is set before the first reply, if the wire version has that.
 	reportsUtilization bool
-	// redialTime is the readClock value at which the dial back-off ends.
+	// redialTime is the ReadClock value at which the dial back-off ends.
 	redialTime atomic.Int64
 
 	// The fields from link.mutex on are those that every message changes. They change under it.
 	link
 	calls    callTable
 	channels []*clientChannel
-	// silentSince is the readClock value of the last received byte or the
+	// silentSince is the ReadClock value of the last received byte or the
 	// first outstanding call, whichever is later.
 	silentSince time.Duration
 	// answeredCallTime is the highest pendingCall.earliestStart of the calls with a reply.
@@ -71,7 +71,7 @@ func (c *clientConnection) restartSilenceLocked(now time.Duration) {
 // runConnection connects, delivers replies until the link closes, and then
 // fails the remaining calls.
 func (c *clientConnection) runConnection(connect func() error) {
-	dialStart := readClock()
+	dialStart := ReadClock()
 	if err := connect(); err == errMerged {
 		return
 	} else if err != nil {

@@ -81,7 +81,7 @@ type delayedBatch struct {
 // delayFrame takes ownership of data and queues it on l after delay.
 func (q *delayQueue) delayFrame(l *link, data []byte, delay time.Duration) {
 	q.size.Add(int64(len(data)))
-	dueTime := readClock() + delay
+	dueTime := ReadClock() + delay
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.open == nil || dueTime > q.open.dueTime || dueTime < q.open.dueTime-2*delayResolution {

@@ -25,7 +25,7 @@ type flusher struct {
 	scheduled  []*link
 	deferred   []*link
 	deferTimer *time.Timer
-	// deferTime is the readClock value at which deferTimer expires, or 0.
+	// deferTime is the ReadClock value at which deferTimer expires, or 0.
 	deferTime time.Duration
 }
 
@@ -59,9 +59,9 @@ func (f *flusher) deferLinkLocked(l *link) {
 	}
 	f.deferTime = dueTime
 	if f.deferTimer == nil {
-		f.deferTimer = time.AfterFunc(dueTime-readClock(), f.scheduleDeferredLinks)
+		f.deferTimer = time.AfterFunc(dueTime-ReadClock(), f.scheduleDeferredLinks)
 	} else {
-		f.deferTimer.Reset(dueTime - readClock())
+		f.deferTimer.Reset(dueTime - ReadClock())
 	}
 }
 
@@ -70,7 +70,7 @@ func (f *flusher) scheduleDeferredLinks() {
 	links := f.deferred
 	f.deferred, f.deferTime = nil, 0
 	f.mutex.Unlock()
-	now := readClock()
+	now := ReadClock()
 	for _, l := range links {
 		l.mutex.Lock()
 		l.isDeferred = false

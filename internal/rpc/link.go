@@ -72,7 +72,7 @@ type link struct {
 	// isScheduled and isDeferred record membership in the flusher's two lists.
 	isScheduled bool
 	isDeferred  bool
-	// dueTime is the readClock value at which the deferred frames of the queue must be written, or 0.
+	// dueTime is the ReadClock value at which the deferred frames of the queue must be written, or 0.
 	dueTime time.Duration
 	// dueDelay is the argument of the deferFlushAndUnlock call that set dueTime.
 	dueDelay time.Duration
@@ -204,7 +204,7 @@ func (l *link) scheduleFlushAndUnlock() {
 func (l *link) deferFlushAndUnlock(delay time.Duration) {
 	if !l.isScheduled && l.hasFramesLocked() && l.flusher != nil && (l.dueTime == 0 || delay < l.dueDelay) {
 		// The rounding lets the links of a flusher share the expirations of its timer.
-		if dueTime := (readClock() + 2*delay).Truncate(delay); l.dueTime == 0 || dueTime < l.dueTime {
+		if dueTime := (ReadClock() + 2*delay).Truncate(delay); l.dueTime == 0 || dueTime < l.dueTime {
 			l.dueTime, l.dueDelay = dueTime, delay
 			l.flusher.deferLinkLocked(l)
 		}

@@ -66,11 +66,11 @@ func (p *pacer) getInterval() time.Duration { return time.Duration(p.interval.Lo
 
 // waitForSweep returns when the next sweep may start.
 func (p *pacer) waitForSweep() {
-	now := readClock()
+	now := ReadClock()
 	p.updateInterval(now)
 	if delay := p.lastSweepTime + p.getInterval() - now; delay > 0 {
 		p.sleepFor(delay)
-		now = readClock()
+		now = ReadClock()
 	}
 	p.lastSweepTime = now
 }

@@ -41,7 +41,7 @@ func TestUtilizationReplacesOnlyTheReplyDelay(t *testing.T) {
 }
 
 func TestPacerSeparatesSweepsByItsInterval(t *testing.T) {
-	p := pacer{windowStartTime: readClock() + time.Hour}
+	p := pacer{windowStartTime: ReadClock() + time.Hour}
 	p.interval.Store(int64(maxSweepInterval))
 	defer p.closeTimer()
 	start := time.Now()

@@ -126,7 +126,7 @@ func (p *Peer) getChannel(lane Lane) (*clientChannel, error) {
 		if err == nil {
 			return channel, nil
 		}
-		if readClock() < time.Duration(channel.connection.redialTime.Load()) {
+		if ReadClock() < time.Duration(channel.connection.redialTime.Load()) {
 			return nil, err
 		}
 	}

@@ -1,6 +1,9 @@
 package rpc
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // maxPrefetchCount bounds the replies whose memory is prefetched together.
 const maxPrefetchCount = 64
@@ -17,6 +20,8 @@ var replyErrors = [...]error{
 type receivedReply struct {
 	frame
 	call pendingCall
+	// batchReceiver is call.receiver, if that implements it.
+	batchReceiver BatchReceiver
 }
 
 func (c *clientConnection) receiveReplies() (err error) {
@@ -28,8 +33,9 @@ func (c *clientConnection) receiveReplies() (err error) {
 			}
 		}
 		replies, err = c.takeReplies(replies[:0])
-		c.takeCalls(replies)
-		c.deliverReplies(replies)
+		arrived := ReadClock()
+		c.takeCalls(replies, arrived)
+		c.deliverReplies(replies, arrived)
 		clear(replies)
 	}
 	return err
@@ -51,13 +57,13 @@ func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply
 }
 
 // takeCalls also records that bytes have arrived, so it is called even without a complete reply.
-func (c *clientConnection) takeCalls(replies []receivedReply) {
+func (c *clientConnection) takeCalls(replies []receivedReply, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range replies {
 		c.calls.prefetchSlot(replies[index].callID)
 	}
-	now, hasReceived := readClock(), len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
+	hasReceived := len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
 		if call := c.calls.findCall(replies[index].callID); call == nil || !call.channel.blocker.shouldDropInbound() {
 			if call != nil {
@@ -87,20 +93,29 @@ func (c *clientConnection) recordUtilization(replyID uint64) {
 	}
 }
 
-// ReceiverPrefetcher is a Receiver that can start to load the memory for a call of Receive, so that the cache
-// misses of a batch of replies overlap.
-type ReceiverPrefetcher interface{ PrefetchReceive(token uint32) }
+// BatchReceiver is a Receiver that shares work with the other replies of one read.
+type BatchReceiver interface {
+	// PrefetchReceive starts to load the memory for ReceiveAt, so that the cache misses of the replies overlap.
+	PrefetchReceive(token uint32)
+	// ReceiveAt replaces Receive for a reply. arrived is a ReadClock value from after the read.
+	ReceiveAt(token uint32, payload []byte, err error, arrived time.Duration)
+}
 
-func (c *clientConnection) deliverReplies(replies []receivedReply) {
+func (c *clientConnection) deliverReplies(replies []receivedReply, arrived time.Duration) {
 	for index := range replies {
-		if prefetcher, isPrefetcher := replies[index].call.receiver.(ReceiverPrefetcher); isPrefetcher {
-			prefetcher.PrefetchReceive(replies[index].call.token)
+		reply := &replies[index]
+		reply.batchReceiver, _ = reply.call.receiver.(BatchReceiver)
+		if reply.batchReceiver != nil {
+			reply.batchReceiver.PrefetchReceive(reply.call.token)
 		}
 	}
 	for index := range replies {
-		if reply := &replies[index]; reply.call.receiver != nil {
+		switch reply := &replies[index]; {
+		case reply.batchReceiver != nil:
+			reply.batchReceiver.ReceiveAt(reply.call.token, reply.payload, replyErrors[reply.kind], arrived)
+		case reply.call.receiver != nil:
 			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
-		} else if reply.kind == kindChannelClosed {
+		case reply.kind == kindChannelClosed:
 			c.dialed.peer.client.dropRoute(c, getChannelID(reply.callID))
 		}
 	}

@@ -113,7 +113,7 @@ func (c *serverConnection) handleBatch(channel *serverChannel) error {
 // limitHeldReplies precedes each batch. It flushes the replies that must not wait for it, and waits while too many are unsent.
 func (c *serverConnection) limitHeldReplies() error {
 	if len(c.replies.lists) > 0 {
-		now := readClock()
+		now := ReadClock()
 		c.holdStartTime = cmp.Or(c.holdStartTime, now)
 		if c.lane != LaneInteractive || now-c.holdStartTime >= maxReplyHoldTime {
 			c.holdStartTime = 0

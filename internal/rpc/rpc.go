@@ -134,8 +134,8 @@ var (
 	ErrProtocol = errors.New("rpc: protocol error")
 )
 
-// clockOrigin is the zero of readClock.
+// clockOrigin is the zero of ReadClock.
 var clockOrigin = time.Now().Add(-time.Second)
 
-// readClock returns a positive monotonic time that fits in an atomic integer.
-func readClock() time.Duration { return time.Since(clockOrigin) }
+// ReadClock returns a positive monotonic time that fits in an atomic integer.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }

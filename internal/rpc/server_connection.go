@@ -67,7 +67,7 @@ type serverConnection struct {
 	requests, deferred []Request
 	backlog            requestBacklog
 	replies            ReplyBatch
-	// holdStartTime is the readClock value at which replies first waited for another batch, or 0.
+	// holdStartTime is the ReadClock value at which replies first waited for another batch, or 0.
 	holdStartTime time.Duration
 }
 

@@ -20,7 +20,7 @@ const (
 // stripeLoad measures the reply rate of one connection. Only its reader goroutine uses it.
 type stripeLoad struct {
 	replyCount int
-	// windowStartTime and lastBusyTime are readClock values.
+	// windowStartTime and lastBusyTime are ReadClock values.
 	windowStartTime, lastBusyTime time.Duration
 }
 

@@ -7,3 +7,8 @@ func IsChange(payload []byte) bool {
 	payload = skipScheduling(payload)
 	return len(payload) > 1 && MessageType(payload[0]) == MessageRequest && protocol.RequestKind(payload[1]) != protocol.RequestRead
 }
+
+// IsRefusal reports whether payload is a reply with another status than protocol.StatusOK. It checks nothing else.
+func IsRefusal(payload []byte) bool {
+	return len(payload) > 1 && MessageType(payload[0]) == MessageReply && protocol.Status(payload[1]) != protocol.StatusOK
+}
