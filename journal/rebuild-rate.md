@@ -103,3 +103,18 @@ That floor follows from arithmetic, and was not measured on separate machines.
 
 - Sources were in the page cache. A source does not sort its reads by disk position, which would matter on hard disks.
 - No run had more than 1 million keys. Each page of a scan passes over the hash table of its partition, which grows with the keys.
+
+## On hard disks
+
+A span of a large fragment had four stripes, so each source took four seeks for one run of a block. It now has up to 16. The memory of the transfers is unchanged, so fewer run at once.
+
+One of 14 servers on emulated disks was wiped, without clients. The rates are from 5% to 95% of the bytes, in one run each on a busy machine. The emulator's delays decide them.
+
+| Objects | Span | Rate | Seeks of the sources per MiB | Time that their disks were busy |
+|---|---|---|---|---|
+| 24 of 128 MiB, with a flash tier | 4 stripes | 37.5 MB/s | 36 | 96% |
+| The same | 16 stripes | 94.7 MB/s | 10 | 93% |
+| 1,000 of 2 MB, with a flash tier | 16 stripes | 28.0 MB/s | 53 | 99% |
+| 3,000 of 16 KiB, without one | | 921 fragments/s | | 90% |
+
+The sources limit every row, because each byte is decoded from ten others, and only 13 disks supply them. A disk's sequential rate is 200 MB/s. In a placement group of 136 servers the new disk would be the limit instead, which was not run.

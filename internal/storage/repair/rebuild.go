@@ -22,9 +22,12 @@ import (
 const (
 	// maxPieceLength gives the fragment of the largest object fewer than engine.MaxPieceCount pieces.
 	maxPieceLength = min(engine.MaxPieceBytes, wire.MaxSpanBytes)
-	// maxFetchedStripes is the number of stripes in a span, and that a fetcher has in flight.
+	// maxSpanLength is one run of a block, which each source reads with one seek.
+	maxSpanLength = erasure.MaxBlockStripes * wire.MaxInlineFragment
+	// maxFetchedStripes is the number of stripes that a fetcher has in flight.
 	maxFetchedStripes = 4
-	maxSpanLength     = maxFetchedStripes * wire.MaxInlineFragment
+	// maxBatchBytes bounds the small fragments that share their requests.
+	maxBatchBytes = maxFetchedStripes * wire.MaxInlineFragment
 	// maxBatchesPerStep bounds the unfinished fragments and their open streams.
 	maxBatchesPerStep = 32
 	// requestCost is what each fragment read is charged to the rate limit beyond its bytes, because that
@@ -68,7 +71,7 @@ func groupBatches(rebuilders []*rebuilder) (batches [][]*rebuilder) {
 		}
 		size := r.layout.GetFragmentSize()
 		batchBytes += size
-		if len(batches) == 0 || batchBytes > maxSpanLength {
+		if len(batches) == 0 || batchBytes > maxBatchBytes {
 			batches, batchBytes = append(batches, nil), size
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], r)
@@ -99,7 +102,7 @@ func (w *worker) transferPieces(batch []*rebuilder, usesSpans bool) (unfinished 
 		length := int(min(r.layout.GetFragmentSize()-r.offset, maxPieceLength))
 		task.MemoryBytes += 2 * length
 		if !usesSpans {
-			task.MemoryBytes += protocol.SlotCount * min(length, maxSpanLength)
+			task.MemoryBytes += protocol.SlotCount * min(length, maxFetchedStripes*wire.MaxInlineFragment)
 		}
 	}
 	grant, err := s.scheduler.Acquire(batch[0].ctx, task)
