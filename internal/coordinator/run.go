@@ -80,7 +80,9 @@ type Run struct {
 	// started is the Operation until completer has its result.
 	started   quorum.Operation
 	completer Completer
-	timer     *time.Timer
+	// startReceipt is that of the requests of Start, until the next event.
+	startReceipt rpc.Receipt
+	timer        *time.Timer
 
 	// longReplies holds the payloads that do not fit in their entry of heldReplies.
 	longReplies []byte
@@ -161,8 +163,15 @@ func (r *Run) startOperation(operation quorum.Operation, permit *PiecePermit, co
 	}
 	r.postponeHedge(r.cluster.getHedgeDelay(classBulk))
 	operation.Start()
-	r.endEvent()
+	r.startReceipt = r.endEvent()
 	r.dropReference()
+}
+
+// IsUnsent returns true only if no server can have a request of the Operation yet. Any goroutine may call it between Start and Release.
+func (r *Run) IsUnsent() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.startReceipt.IsUnsent()
 }
 
 // CanLandAgain reports whether a limit on the landing has ended the Operation, which has then sent neither a marker nor a proposal.
@@ -203,7 +212,7 @@ func (r *Run) completeAndUnlock() {
 }
 
 func (r *Run) beginEvent() {
-	r.now, r.event = getUptime(), events.Get().(*event)
+	r.now, r.event, r.startReceipt = getUptime(), events.Get().(*event), rpc.Receipt{}
 }
 
 // checkFinished follows every call into the Operation.
@@ -214,7 +223,7 @@ func (r *Run) checkFinished() {
 }
 
 // endEvent detects the result and adjusts the timer.
-func (r *Run) endEvent() {
+func (r *Run) endEvent() rpc.Receipt {
 	e := r.event
 	// An Operation that acts or ends before its quorum must not wait for what has already arrived.
 	r.checkFinished()
@@ -224,7 +233,7 @@ func (r *Run) endEvent() {
 	if r.operation != nil {
 		r.setReplyQuota(e)
 	}
-	e.batch.Flush()
+	receipt := e.batch.Flush()
 	clear(e.reply.Fragments)
 	r.event, e.request, e.callCount = nil, nil, 0
 	events.Put(e)
@@ -233,4 +242,5 @@ func (r *Run) endEvent() {
 		r.resultSent, r.isCompletionDue = true, true
 	}
 	r.adjustTimer()
+	return receipt
 }

@@ -16,7 +16,19 @@ const (
 // cache of one processor. The zero Batch is ready for use, by one goroutine at a time.
 type Batch struct {
 	groups []batchGroup
+	// hasBypassed says that a message since the last Flush went straight to its connection.
+	hasBypassed bool
 }
+
+// Receipt tracks the messages of one Batch.Flush.
+type Receipt struct {
+	// queue is nil unless it got all the messages, which its drain number drainCount + 1 takes.
+	queue      *stagingQueue
+	drainCount uint64
+}
+
+// IsUnsent returns true only if no server can have any of the messages yet.
+func (r Receipt) IsUnsent() bool { return r.queue != nil && r.queue.drainCount.Load() == r.drainCount }
 
 // batchGroup holds the messages of a Batch for one flusher.
 type batchGroup struct {
@@ -56,15 +68,20 @@ func (b *Batch) Send(peer *Peer, lane Lane, encoder Encoder, expectedSize int, r
 		target = channel.stagingFlusher.Load()
 	}
 	if target == nil || target.pacer.getInterval() == 0 {
+		b.hasBypassed = true
 		return peer.sendMessage(lane, encoder, expectedSize, receiver, token)
 	}
 	group := b.findGroup(target)
 	data, err := appendDraft(group.data, encoder)
-	if err == nil {
-		group.messages = append(group.messages, stagedMessage{channel: channel, receiver: receiver, token: token, size: uint32(len(data) - len(group.data))})
-		group.data = data
+	if err != nil {
+		return err
 	}
-	return err
+	// The fields are set in place, because the copy of a new value would stall on its recent stores.
+	group.messages = append(group.messages, stagedMessage{})
+	message := &group.messages[len(group.messages)-1]
+	message.channel, message.receiver, message.token, message.size = channel, receiver, token, uint32(len(data)-len(group.data))
+	group.data = data
+	return nil
 }
 
 func (b *Batch) findGroup(target *flusher) *batchGroup {
@@ -79,12 +96,17 @@ func (b *Batch) findGroup(target *flusher) *batchGroup {
 }
 
 // Flush submits the messages and empties the Batch. It never blocks and never invokes a receiver itself.
-func (b *Batch) Flush() {
+func (b *Batch) Flush() (receipt Receipt) {
+	queueCount := 0
 	for index := range b.groups {
 		if group := &b.groups[index]; group.flusher != nil {
-			group.flusher.stageMessages(&group.messageList)
+			receipt, queueCount = group.flusher.stageMessages(&group.messageList), queueCount+1
 			group.flusher = nil
 			group.clearMessages()
 		}
 	}
+	if queueCount > 1 || b.hasBypassed {
+		receipt, b.hasBypassed = Receipt{}, false
+	}
+	return receipt
 }

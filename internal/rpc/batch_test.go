@@ -101,6 +101,24 @@ func TestNotifyDoesNotOvertakeAFlushedBatch(t *testing.T) {
 	require.Equal(t, []string{"first", "second"}, []string{awaitValue(t, received), awaitValue(t, received)})
 }
 
+func TestReceiptIsUnsentOnlyWhileAllItsMessagesAreStaged(t *testing.T) {
+	peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), false)
+	var batch Batch
+	flushMessages := func(sizes ...int) Receipt {
+		for _, size := range sizes {
+			require.NoError(t, batch.Send(peer, LaneInteractive, make(Bytes, size), size, nil, 0))
+		}
+		return batch.Flush()
+	}
+	require.False(t, flushMessages().IsUnsent())
+	require.False(t, flushMessages(1, maxBatchedSize+1).IsUnsent())
+	receipt := flushMessages(1, 2)
+	require.True(t, receipt.IsUnsent())
+	peer.loadChannel(LaneInteractive).stagingFlusher.Load().staging.drainMessages()
+	require.True(t, flushMessages(1).IsUnsent())
+	require.False(t, receipt.IsUnsent())
+}
+
 func TestStagedCallsFailOnceAtALimitAndAtClose(t *testing.T) {
 	const callLimit = 4
 	address, _ := startManualServer(t, ServerConfig{})

@@ -39,7 +39,8 @@ type callTable struct {
 
 func (t *callTable) countCalls() int { return int(t.callCount) }
 
-func (t *callTable) addCall(call pendingCall) (callID uint64) {
+// addCall returns the slot of a new call, whose other fields the caller sets.
+func (t *callTable) addCall(receiver Receiver) (_ *pendingCall, callID uint64) {
 	index := t.nextIndex
 	for int(index) == len(t.slots) || t.slots[index].receiver != nil {
 		switch {
@@ -54,9 +55,8 @@ func (t *callTable) addCall(call pendingCall) (callID uint64) {
 	slot := &t.slots[index]
 	t.nextIndex, t.callCount = index+1, t.callCount+1
 	t.prefetchSlot(uint64(index) + 3)
-	call.generation = max(1, (slot.generation+1)&fieldMask)
-	*slot = call
-	return uint64(call.generation)<<fieldBits | uint64(index)
+	slot.receiver, slot.generation = receiver, max(1, (slot.generation+1)&fieldMask)
+	return slot, uint64(slot.generation)<<fieldBits | uint64(index)
 }
 
 // prefetchSlot starts to load the slot of callID.
@@ -95,10 +95,15 @@ func (t *callTable) takeCalls(matches func(*pendingCall) bool) (calls []pendingC
 
 func (t *callTable) releaseSlot(index uint32) pendingCall {
 	call := t.slots[index]
-	t.slots[index].receiver = nil
+	t.removeCall(&t.slots[index])
+	return call
+}
+
+// removeCall frees the slot call.
+func (t *callTable) removeCall(call *pendingCall) {
+	call.receiver = nil
 	t.callCount--
 	call.channel.callCount--
-	return call
 }
 
 func failCalls(calls []pendingCall, err error) {

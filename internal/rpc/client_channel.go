@@ -128,9 +128,8 @@ func (c *clientChannel) registerCallLocked(receiver Receiver, token uint32) (_ f
 			connection.restartSilenceLocked(c.waitingSince)
 		}
 	}
-	callID = connection.calls.addCall(pendingCall{
-		receiver: receiver, channel: c, token: token, startTick: connection.tick, earliestStart: connection.silentSince,
-	})
+	call, callID := connection.calls.addCall(receiver)
+	call.channel, call.token, call.startTick, call.earliestStart = c, token, connection.tick, connection.silentSince
 	if connection.flusher != nil && connection.lane.isBatched() {
 		callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
 	}
@@ -268,7 +267,8 @@ func (c *clientConnection) absorbConnection(redundant *clientConnection, dialed 
 	redundant.sealTailLocked()
 	for _, chunk := range redundant.queue {
 		reader := frameReader{data: chunk}
-		for message, ok, _ := reader.takeFrame(); ok; message, ok, _ = reader.takeFrame() {
+		var message frame
+		for ok, _ := reader.takeFrame(&message); ok; ok, _ = reader.takeFrame(&message) {
 			// The payload has passed the size check before.
 			draft, _ := encodeDraft(Bytes(message.payload), headerSize+len(message.payload))
 			call := redundant.calls.takeCall(message.callID)

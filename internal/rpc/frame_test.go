@@ -38,7 +38,7 @@ func TestNoSingleBitErrorYieldsAFrame(t *testing.T) {
 		stream := append(bytes.Clone(encoded), make([]byte, MaxMessageSize)...)
 		for bit := range 8 * len(encoded) {
 			stream[bit/8] ^= 1 << (bit % 8)
-			_, _, err := (&frameReader{data: stream}).takeFrame()
+			_, err := (&frameReader{data: stream}).takeFrame(new(frame))
 			require.ErrorIs(t, err, ErrProtocol, "bit=%d", bit)
 			stream[bit/8] ^= 1 << (bit % 8)
 		}
@@ -76,7 +76,7 @@ func reencodeStream(t *testing.T, stream []byte, readSize int) (reencoded []byte
 	for err == nil {
 		var next frame
 		var ok bool
-		next, ok, err = reader.takeFrame()
+		ok, err = reader.takeFrame(&next)
 		if ok {
 			reencoded = append(reencoded, encodeTestFrame(t, next.kind, next.callID, next.payload)...)
 		} else if err == nil {

@@ -26,23 +26,24 @@ type frameReader struct {
 	readSize int
 }
 
-// takeFrame returns the next buffered frame, whose payload is valid until the
+// takeFrame sets next to the next buffered frame, whose payload is valid until the
 // next call of fillBuffer. ok is false if no complete frame is buffered.
-func (r *frameReader) takeFrame() (next frame, ok bool, err error) {
+func (r *frameReader) takeFrame(next *frame) (ok bool, err error) {
 	data := r.data[r.offset:]
 	if r.verifiedSize == 0 {
 		r.nextGroupSize, err = verifyGroup(data)
 		if err != nil || r.nextGroupSize > len(data) {
-			return frame{}, false, err
+			return false, err
 		}
 		r.verifiedSize = r.nextGroupSize
 	}
 	if err := checkHeader(data, r.verifiedSize); err != nil {
-		return frame{}, false, err
+		return false, err
 	}
 	size := getFrameSize(data)
 	r.offset, r.verifiedSize = r.offset+size, r.verifiedSize-size
-	return frame{getFrameKind(data), binary.LittleEndian.Uint64(data[callIDOffset:]), data[headerSize:size:size]}, true, nil
+	next.kind, next.callID, next.payload = getFrameKind(data), binary.LittleEndian.Uint64(data[callIDOffset:]), data[headerSize:size:size]
+	return true, nil
 }
 
 // fillBuffer calls read once. takeFrame must have consumed all complete frames.

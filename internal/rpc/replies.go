@@ -16,11 +16,12 @@ var replyErrors = [...]error{
 	kindChannelClosed:  errServerClosed,
 }
 
-// receivedReply is a frame with the call that it answers, if that is still pending.
+// receivedReply is a frame with the receiver of the call that it answers, if that is still pending.
 type receivedReply struct {
 	frame
-	call pendingCall
-	// batchReceiver is call.receiver, if that implements it.
+	receiver Receiver
+	token    uint32
+	// batchReceiver is receiver, if that implements it.
 	batchReceiver BatchReceiver
 }
 
@@ -44,14 +45,15 @@ func (c *clientConnection) receiveReplies() (err error) {
 // takeReplies appends up to maxPrefetchCount buffered frames to replies. Those before an error are valid.
 func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply, error) {
 	for len(replies) < maxPrefetchCount {
-		reply, ok, err := c.socket.reader.takeFrame()
-		if !ok {
-			return replies, err
+		count := len(replies)
+		replies = append(replies, receivedReply{})
+		reply := &replies[count].frame
+		if ok, err := c.socket.reader.takeFrame(reply); !ok {
+			return replies[:count], err
 		}
 		if reply.kind < kindReply {
-			return replies, fmt.Errorf("%w: server sent frame kind=%d", ErrProtocol, reply.kind)
+			return replies[:count], fmt.Errorf("%w: server sent frame kind=%d", ErrProtocol, reply.kind)
 		}
-		replies = append(replies, receivedReply{frame: reply})
 	}
 	return replies, nil
 }
@@ -65,11 +67,13 @@ func (c *clientConnection) takeCalls(replies []receivedReply, now time.Duration)
 	}
 	hasReceived := len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
-		if call := c.calls.findCall(replies[index].callID); call == nil || !call.channel.blocker.shouldDropInbound() {
-			if call != nil {
-				call.channel.waitingSince, c.answeredCallTime = now, max(c.answeredCallTime, call.earliestStart)
-			}
-			replies[index].call, hasReceived = c.calls.takeCall(replies[index].callID), true
+		reply := &replies[index]
+		if call := c.calls.findCall(reply.callID); call == nil {
+			hasReceived = true
+		} else if !call.channel.blocker.shouldDropInbound() {
+			call.channel.waitingSince, c.answeredCallTime = now, max(c.answeredCallTime, call.earliestStart)
+			reply.receiver, reply.token, hasReceived = call.receiver, call.token, true
+			c.calls.removeCall(call)
 		}
 	}
 	if len(replies) > 0 && c.reportsUtilization {
@@ -104,17 +108,17 @@ type BatchReceiver interface {
 func (c *clientConnection) deliverReplies(replies []receivedReply, arrived time.Duration) {
 	for index := range replies {
 		reply := &replies[index]
-		reply.batchReceiver, _ = reply.call.receiver.(BatchReceiver)
+		reply.batchReceiver, _ = reply.receiver.(BatchReceiver)
 		if reply.batchReceiver != nil {
-			reply.batchReceiver.PrefetchReceive(reply.call.token)
+			reply.batchReceiver.PrefetchReceive(reply.token)
 		}
 	}
 	for index := range replies {
 		switch reply := &replies[index]; {
 		case reply.batchReceiver != nil:
-			reply.batchReceiver.ReceiveAt(reply.call.token, reply.payload, replyErrors[reply.kind], arrived)
-		case reply.call.receiver != nil:
-			reply.call.receiver.Receive(reply.call.token, reply.payload, replyErrors[reply.kind])
+			reply.batchReceiver.ReceiveAt(reply.token, reply.payload, replyErrors[reply.kind], arrived)
+		case reply.receiver != nil:
+			reply.receiver.Receive(reply.token, reply.payload, replyErrors[reply.kind])
 		case reply.kind == kindChannelClosed:
 			c.dialed.peer.client.dropRoute(c, getChannelID(reply.callID))
 		}

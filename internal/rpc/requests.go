@@ -54,9 +54,9 @@ func (c *serverConnection) readRequests() error {
 // takeRequests replaces c.requests with the buffered frames. Those before an error are valid.
 func (c *serverConnection) takeRequests() error {
 	c.requests = c.requests[:0]
+	var request frame
 	for {
-		request, ok, err := c.socket.reader.takeFrame()
-		if !ok {
+		if ok, err := c.socket.reader.takeFrame(&request); !ok {
 			return err
 		}
 		callID := request.callID
@@ -67,7 +67,10 @@ func (c *serverConnection) takeRequests() error {
 			return fmt.Errorf("%w: client sent frame kind=%d call_id=%d", ErrProtocol, request.kind, request.callID)
 		}
 		if channel := c.findChannel(request.callID); channel != nil {
-			c.requests = append(c.requests, Request{Call{channel, callID}, request.payload})
+			// The fields are set in place, because the copy of a new value would stall on its recent stores.
+			c.requests = append(c.requests, Request{})
+			last := &c.requests[len(c.requests)-1]
+			last.Call.channel, last.Call.id, last.Payload = channel, callID, request.payload
 		} else {
 			c.announceClosedChannel(c.resolveChannelID(request.callID))
 		}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"ecstore/internal/base/buffer"
@@ -15,6 +16,9 @@ type stagingQueue struct {
 	// isClosed changes under both mutexes.
 	isClosed bool
 	_        [prefetch.LineBytes]byte
+	// drainCount changes under both mutexes too, when pending is taken.
+	drainCount atomic.Uint64
+	_          [prefetch.LineBytes]byte
 
 	// drainMutex protects the fields below and the stagedChain of each connection, and keeps the messages in order.
 	drainMutex sync.Mutex
@@ -31,18 +35,18 @@ type stagedChain struct {
 	firstIndex, lastIndex uint32
 }
 
-func (f *flusher) stageMessages(list *messageList) {
+func (f *flusher) stageMessages(list *messageList) Receipt {
 	q := &f.staging
 	q.mutex.Lock()
-	isFirst, isClosed := len(q.pending.messages) == 0, q.isClosed
-	messages, data := append(q.pending.messages, list.messages...), append(buffer.Grow(q.pending.data, len(list.data)), list.data...)
-	q.pending = messageList{messages, data}
+	isFirst, isClosed, receipt := len(q.pending.messages) == 0, q.isClosed, Receipt{q, q.drainCount.Load()}
+	q.pending.messages, q.pending.data = append(q.pending.messages, list.messages...), append(buffer.Grow(q.pending.data, len(list.data)), list.data...)
 	q.mutex.Unlock()
 	if isClosed {
 		q.drainMessages()
 	} else if isFirst {
 		f.requestSweep()
 	}
+	return receipt
 }
 
 // drainMessages queues the pending messages on their connections, with one lock for each of those.
@@ -51,6 +55,7 @@ func (q *stagingQueue) drainMessages() {
 	defer q.drainMutex.Unlock()
 	q.mutex.Lock()
 	q.pending, q.drained = q.drained, q.pending
+	q.drainCount.Add(1)
 	q.mutex.Unlock()
 	q.chainMessages()
 	for _, connection := range q.connections {
