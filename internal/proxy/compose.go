@@ -11,37 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
-	"ecstore/internal/rpc"
+	"ecstore/internal/protocol/quorum"
 )
 
 // maxSourceReads bounds the concurrent metadata reads of one Compose.
 const maxSourceReads = 64
-
-// sourceList is the coordinator.Attacher of a Write that links existing fragments.
-type sourceList []protocol.Source
-
-// Attach implements coordinator.Attacher.
-func (s sourceList) Attach(request *protocol.Request) {
-	if request.Kind == protocol.RequestLand {
-		request.Fragment.Sources = s
-	}
-}
-
-// fitsMessage reports whether a request can name all sources. A failure to send it would mark its server as down.
-func (s sourceList) fitsMessage() bool {
-	// headerSize exceeds the rest of the request, and overhead the version and the key length of one source.
-	const headerSize, overhead = 64 << 10, 20
-	size := headerSize
-	for _, source := range s {
-		size += len(source.Key) + overhead
-	}
-	return size <= rpc.MaxMessageSize
-}
 
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
@@ -119,11 +97,15 @@ func (p *Proxy) readSource(source object.Source, metadataOnly bool, result *obje
 
 // partJoiner implements change.PartJoiner.
 type partJoiner struct {
-	proxy      *Proxy
-	request    *object.ComposeRequest
-	sources    sourceList
-	marker     *protocol.Marker
-	isLinkable bool
+	proxy       *Proxy
+	request     *object.ComposeRequest
+	sources     sourceList
+	marker      *protocol.Marker
+	partMarkers []*protocol.Marker
+	isLinkable  bool
+	// hasPlacedLinks says that links have landed: on all home slots, or else at handoffPlacements.
+	hasPlacedLinks    bool
+	handoffPlacements *quorum.Placements
 }
 
 func (p *Proxy) newPartJoiner(request *object.ComposeRequest) (*partJoiner, error) {
@@ -143,7 +125,7 @@ func (p *Proxy) newPartJoiner(request *object.ComposeRequest) (*partJoiner, erro
 		return nil, err
 	}
 	joiner.marker, joiner.isLinkable = joinMarkers(markers)
-	joiner.marker.Attributes = request.Attributes
+	joiner.marker.Attributes, joiner.partMarkers = request.Attributes, markers
 	return joiner, nil
 }
 
@@ -170,28 +152,10 @@ func joinMarkers(parts []*protocol.Marker) (joined *protocol.Marker, isLinkable 
 	return joined, isLinkable
 }
 
-func (j *partJoiner) LinkParts(options change.WriteOptions) error {
-	if !j.isLinkable || !j.sources.fitsMessage() {
-		return protocol.ErrNotLanded
-	}
-	p, request := j.proxy, j.request
-	options.Marker, options.DateHeaders, options.Origin = new(*j.marker), request.DateHeaders, p.getOrigin(request.Client)
-	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
-	run := &coordinator.Run{Attacher: j.sources}
-	return run.Execute(change.NewWrite(run.Prepare(p.cluster, request.Key, rpc.LaneBulk, coordinator.PurposeWrite), options))
-}
-
 func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(change.WriteOptions) (change.WriteOptions, error)) error {
 	p, request := j.proxy, j.request
-	reader, writer := io.Pipe()
+	reader := j.openSources(request.Sources)
 	defer reader.Close()
-	go func() {
-		var err error
-		for i := 0; i < len(request.Sources) && err == nil; i++ {
-			err = p.writeSource(writer, request.Sources[i])
-		}
-		writer.CloseWithError(err)
-	}()
 	_, err := p.writeVersion(&object.PutRequest{
 		Key: request.Key, Client: request.Client, Body: reader, Headers: request.Headers, Tags: request.Tags, DateHeaders: request.DateHeaders,
 		Finish: func(checksum uint64) (string, error) {

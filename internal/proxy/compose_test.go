@@ -28,16 +28,23 @@ func putParts(t *testing.T, p *Proxy, sizes ...int) (request object.ComposeReque
 func putPartsWithLayout(t *testing.T, p *Proxy, hasBlocks bool, sizes ...int) (request object.ComposeRequest, whole []byte) {
 	request = object.ComposeRequest{Key: "b/layer", RecordKey: object.FormatUploadKey("b/layer", "")}
 	require.NoError(t, putBody(p, request.RecordKey, bytes.NewReader(nil), 0))
-	for index, size := range sizes {
-		data, key := generateBody(size), object.FormatPartKey(request.Key, fmt.Sprint(index))
-		info, err := p.Put(object.PutRequest{
-			Key: key, Body: bytes.NewReader(data), Size: int64(size), Part: object.PartIdentity{UploadSeed: 7, Number: 2*index + 1, HasBlocks: hasBlocks},
-			Finish: func(uint64) (string, error) { return "", nil },
-		})
-		require.NoError(t, err)
-		request.Sources, whole = append(request.Sources, object.Source{Key: key, Size: info.Size, Checksum: info.Checksum}), slices.Concat(whole, data)
+	for _, size := range sizes {
+		whole = append(whole, putPart(t, p, &request, hasBlocks, size)...)
 	}
 	return request, whole
+}
+
+// putPart adds a part to request, and returns its bytes.
+func putPart(t *testing.T, p *Proxy, request *object.ComposeRequest, hasBlocks bool, size int) []byte {
+	index := len(request.Sources)
+	data, key := generateBody(size), object.FormatPartKey(request.Key, fmt.Sprint(index))
+	info, err := p.Put(object.PutRequest{
+		Key: key, Body: bytes.NewReader(data), Size: int64(size), Part: object.PartIdentity{UploadSeed: 7, Number: 2*index + 1, HasBlocks: hasBlocks},
+		Finish: func(uint64) (string, error) { return "", nil },
+	})
+	require.NoError(t, err)
+	request.Sources = append(request.Sources, object.Source{Key: key, Size: info.Size, Checksum: info.Checksum})
+	return data
 }
 
 // flipStoredBit changes the first bit of content, which is a part of key, in every fragment on a running server.

@@ -24,3 +24,13 @@ func (p *Proxy) buildMarker(request *object.PutRequest) *protocol.Marker {
 	}
 	return marker
 }
+
+// generateWriteVersionID gives all parts of an upload the same first byte. That selects the hosts of handoffs, which can link
+// only a fragment that they have of every part.
+func generateWriteVersionID(request *object.PutRequest) protocol.VersionID {
+	id := generateVersionID()
+	if request.Part.Number > 0 {
+		id[0] = byte(request.Part.UploadSeed)
+	}
+	return id
+}

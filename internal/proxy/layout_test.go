@@ -13,6 +13,7 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/virtualtime"
 )
@@ -77,8 +78,13 @@ func storeRandomLayer(t *testing.T, p *Proxy, cluster *storagetest.Cluster, rand
 	}
 	lastSize := []int{0, 1 + random.IntN(erasure.MaxStripeLength), drawStreamedSize(random)}[random.IntN(3)]
 	request, content := putPartsWithLayout(t, p, hasBlocks, drawStreamedSize(random), drawStreamedSize(random), lastSize)
-	stopped := stopRandomServers(cluster, random, 1)
-	require.NoError(t, p.Compose(request))
+	stopped := stopRandomServers(cluster, random, 2)
+	joiner, err := p.newPartJoiner(&request)
+	require.NoError(t, err)
+	joiner.isLinkable = random.IntN(3) > 0
+	completion := change.Completion{UploadRecord: p.newUploadRecord(request.Key, nil, func() {}), Joiner: joiner, Version: generateVersionID()}
+	completion.RecordKey = request.RecordKey
+	require.NoError(t, completion.Run())
 	for _, node := range stopped {
 		node.Start(protocol.ReplicaVoter)
 	}

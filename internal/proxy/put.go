@@ -46,7 +46,7 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	condition := convertCondition(request.Condition)
 	marker := p.buildMarker(&request)
-	return p.writeVersion(&request, change.WriteOptions{Version: generateVersionID(), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
+	return p.writeVersion(&request, change.WriteOptions{Version: generateWriteVersionID(&request), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
@@ -90,7 +90,7 @@ func (p *Proxy) writeVersion(
 	}()
 	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
 	call.encoder.WaitsForSlowSlots = completeOptions != nil
-	options.DateHeaders, options.AwaitsAllSlots = request.DateHeaders, request.Part.Number > 0
+	options.DateHeaders = request.DateHeaders
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
 	for rewindCount := 0; ; rewindCount++ {
 		call.mayRepeatPiece, call.needsRepeatedPiece = rewindCount == 0 && completeOptions == nil, false
@@ -98,7 +98,7 @@ func (p *Proxy) writeVersion(
 		if err != nil && call.needsRepeatedPiece {
 			// A whole copy has to arrive in one piece.
 			call.encoder.RepeatPiece(!marker.AllowsCopy())
-			options.Version = generateVersionID()
+			options.Version = generateWriteVersionID(request)
 			continue
 		}
 		if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || call.findLanded == nil || rewindCount == change.MaxRewindCount ||
@@ -110,7 +110,7 @@ func (p *Proxy) writeVersion(
 		} else if !call.encoder.Rewind(call.findLanded(), options.DiscardsOnFailure) {
 			return info, classifyError(err)
 		}
-		options.Version, call.findLanded = generateVersionID(), nil
+		options.Version, call.findLanded = generateWriteVersionID(request), nil
 	}
 }
 

@@ -167,9 +167,10 @@ func TestCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
 func testCopyOfPartsOutlastsTheFailureOfThreeServers(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
 	request, whole := putParts(t, p, 2*pieceLength, 2*pieceLength)
-	cluster.GetHolder(request.Key, protocol.SlotCount-1).Stop() // Links need all slots.
+	cluster.GetHolder(request.Key, protocol.SlotCount-1).Stop()
 	joiner, err := p.newPartJoiner(&request)
 	require.NoError(t, err)
+	joiner.isLinkable = false
 	stopServers := sync.OnceFunc(func() {
 		for slot := range protocol.Slot(3) {
 			cluster.GetHolder(request.Key, slot).Stop()

@@ -194,8 +194,8 @@ func (c *Completion) publishPosition(version protocol.VersionID, adopted *claimT
 // completeOptions is called just before NewWrite.
 type completeOptions = func(WriteOptions) (WriteOptions, error)
 
-// needsAllLinks is true because links are not verified, and the parts are deleted afterwards. Only if all slots link
-// does that keep every intact chunk.
+// needsAllLinks is true because links are not verified, and the parts are deleted afterwards. Only links of all 14 indexes keep
+// every intact chunk. A PartJoiner may replace it by WriteOptions.Placements with handoffs of the indexes of unreachable slots.
 const needsAllLinks = true
 
 func (c *Completion) linkParts(version protocol.VersionID, complete completeOptions) error {

@@ -39,9 +39,6 @@ type WriteOptions struct {
 	LandOnly bool
 	// IsTruncation lets a LandOnly Write end once the fragments can be read back. Version must never be committed.
 	IsTruncation bool
-	// AwaitsAllSlots delays the commit until every slot has answered, or until the reply timeout. A
-	// multipart part needs it: if a slot lacks a part, the completion has to copy the object.
-	AwaitsAllSlots bool
 	// NeedsAllSlots fails the Write with ErrNotLanded unless every slot lands its home fragment by
 	// the reply timeout.
 	NeedsAllSlots bool
@@ -370,7 +367,6 @@ func (w *Write) advanceLanding() {
 	case isSafe && w.defersCommit:
 	case isSafe && w.options.LandOnly:
 		w.end(nil)
-	case isSafe && w.options.AwaitsAllSlots && waiting != 0 && !w.timedOut && !mutation.IsDisabled("part waits for all slots"):
 	case isSafe && w.HasQuorum(waiting == 0 || w.timedOut) && w.hasTime():
 		w.commitVersion(waiting == 0 || w.timedOut)
 	case isSafe && waiting == 0:
@@ -434,7 +430,7 @@ func (w *Write) handOffFragments() {
 
 // chooseHost returns the one of candidates that has been sent the fewest fragments, and not index.
 func (w *Write) chooseHost(candidates protocol.SlotSet, index protocol.Slot) (_ protocol.Slot, exists bool) {
-	// The version ID is random, so it spreads handoffs over the hosts.
+	// The version ID is random, so it spreads handoffs over the hosts. The parts of one upload share this byte.
 	w.Rotation = protocol.Slot(w.options.Version[0] % protocol.SlotCount)
 	for sentCount := 1; sentCount <= maxHandoffsPerSlot; sentCount++ {
 		var hosts protocol.SlotSet

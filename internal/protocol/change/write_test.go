@@ -63,35 +63,6 @@ func TestWriteLandsOnAnyTenServersDespiteFalseSuspicions(t *testing.T) {
 	}
 }
 
-func TestWriteOfPartAwaitsTheLastSlotUntilReplyTimeout(t *testing.T) {
-	const lastSlot = protocol.SlotCount - 1
-	for name, endWait := range map[string]func(*Write){
-		"reply": func(w *Write) {
-			w.HandleReply(lastSlot, quorum.TagLand+lastSlot, &protocol.Reply{Clock: protocol.Instant{Boot: 1}, WallNanos: 1})
-		},
-		"errors": func(w *Write) {
-			w.HandleError(lastSlot, quorum.TagLand+lastSlot)
-			w.HandleError(lastSlot, quorum.TagLand+lastSlot)
-		},
-		"timeout": func(w *Write) { w.HandleTimer(quorum.TimerReplyTimeout) },
-	} {
-		var queue landQueue
-		var write Write
-		write.Init(quorum.Route{Sender: &queue}, WriteOptions{Version: protocol.VersionID{1}, Marker: &protocol.Marker{}, AwaitsAllSlots: true})
-		write.Start()
-		for slot := range protocol.Slot(lastSlot) {
-			write.HandleReply(slot, quorum.TagLand+quorum.Tag(slot), &protocol.Reply{Clock: protocol.Instant{Boot: 1}, WallNanos: 1})
-		}
-		write.HandleTimer(quorum.TimerHedge)
-		for _, handoff := range queue[protocol.SlotCount:] {
-			write.HandleReply(handoff.slot, handoff.tag, &protocol.Reply{Clock: protocol.Instant{Boot: 1}, WallNanos: 1})
-		}
-		require.False(t, write.committing, name)
-		endWait(&write)
-		require.True(t, write.committing, name)
-	}
-}
-
 func TestLargeWriteRecountsFragmentsWhenServerIsReplacedDuringCommit(t *testing.T) {
 	for nodes, expected := range map[[protocol.SlotCount]protocol.NodeID]error{{15, 16, 17}: protocol.ErrUncommitted, {15, 16}: nil} {
 		var placements quorum.Placements

@@ -49,6 +49,18 @@ type pipeline struct {
 	acknowledged protocol.SlotSet
 }
 
+// newPipeline returns a pipeline without placements to the servers of run, which has returned route.
+func (e *Encoder) newPipeline(cluster *coordinator.Cluster, run *coordinator.Run, route *quorum.Route, version protocol.VersionID, client protocol.Client) *pipeline {
+	return &pipeline{
+		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1),
+		cluster: cluster, client: client, route: *route, keepAliveInterval: e.account.budget.PieceKeepAlive,
+		request: protocol.Request{
+			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
+			Fragment: protocol.Upload{Version: version},
+		},
+	}
+}
+
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
 // last as the current piece. It returns the servers that it used and their fragments.
 func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, version protocol.VersionID, client protocol.Client) (
@@ -68,14 +80,8 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 	if err != nil {
 		return nil, quorum.Placements{}, err
 	}
-	p := &pipeline{
-		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1), placements: first.GetPlacements(),
-		cluster: cluster, client: client, route: route, keepAliveInterval: e.account.budget.PieceKeepAlive,
-		request: protocol.Request{
-			Kind: protocol.RequestLand, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: key,
-			Fragment: protocol.Upload{Version: version},
-		},
-	}
+	p := e.newPipeline(cluster, run, &route, version, client)
+	p.placements = first.GetPlacements()
 	p.firstLanded = first.GetLanded()
 	p.acknowledged = p.firstLanded.FindServers()
 	for e.pipeline = p; ; {

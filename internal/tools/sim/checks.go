@@ -149,27 +149,6 @@ func (r *clientRequest) checkLanding() {
 	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
 }
 
-// checkPartLanding requires that a multipart part is not committed, before the reply timeout, while a
-// slot has neither acknowledged its home fragment nor failed.
-func (r *clientRequest) checkPartLanding() {
-	c, d := r.cluster, r.driver
-	c.counters.add("write: committed a multipart part")
-	if d.deadline-d.owner.getUptime() <= timing.Deadline-replyTimeout {
-		return
-	}
-	var lastCalls [protocol.SlotCount]*call
-	for _, call := range d.calls {
-		if call.request.Kind == protocol.RequestLand && call.request.Fragment.Index == call.slot && !call.isRerouted {
-			lastCalls[call.slot] = call
-		}
-	}
-	for slot, call := range lastCalls {
-		if call == nil || !call.isResolved {
-			c.fail(CheckDurability, "%v: the part is committed without an answer from slot %d", r, slot)
-		}
-	}
-}
-
 // findStored returns the intact indexes of version on the slot holders.
 func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protocol.SlotSet) {
 	for slot := range protocol.AllSlots.All() {

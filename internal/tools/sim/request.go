@@ -71,10 +71,8 @@ type clientRequest struct {
 	unchangedData int
 	// isTakenAsCommitted says that a coordinator has acted on the version of a PUT or DELETE as committed.
 	isTakenAsCommitted bool
-	// isPart makes a PUT wait for all slots, as a multipart part does.
+	// isPart makes a PUT a multipart part, which has no whole copy.
 	isPart bool
-	// hasEndedLanding says that the request has sent a reservation or a commit.
-	hasEndedLanding bool
 	// verifiesBytes makes a GET fetch whole fragments even of a large object.
 	verifiesBytes bool
 	// procedure, if set, runs instead of one Operation.

@@ -184,9 +184,6 @@ func TestPartSurvivesFourLossesAtItsAcknowledgement(t *testing.T) {
 		part := s.newRequest(requestPut, s.key)
 		part.isPart = true
 		s.runRequest(s.proxies[0], part)
-		require.Equal(s.t, allSlots, s.findSlots(func(holder *server, state *protocol.KeyState) bool {
-			return state.GetHeld(part.version.ID).Contains(holder.disk.partition.Slot)
-		}))
 		s.wipeDisks(span(0, 3))
 		s.requireData(part)
 	})

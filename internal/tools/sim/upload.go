@@ -362,7 +362,37 @@ type partJoiner struct {
 }
 
 func (j *partJoiner) LinkParts(options change.WriteOptions) error {
+	// The seeds without parts among their PUTs keep the copy, to which a completion falls back.
+	if j.cluster.config.partRate > 0 {
+		if placements := j.findHandoffLinks(); placements != nil {
+			j.cluster.counters.add("upload: linked handoffs")
+			options.Placements, options.NeedsAllSlots = placements, false
+		}
+	}
 	return j.runWrite(options, j.source)
+}
+
+// findHandoffLinks returns nil unless a slot lacks its fragment of the part or is down, and five running ones have each such fragment.
+func (j *partJoiner) findHandoffLinks() *quorum.Placements {
+	var placements quorum.Placements
+	for slot := range protocol.AllSlots.All() {
+		if holder := j.cluster.getHolder(slot); holder.isUp {
+			placements[slot] = holder.records[j.partKey.index].GetHeld(j.source.version.ID)
+		}
+	}
+	handedOff := protocol.AllSlots &^ placements.FindHomes()
+	for slot := range protocol.AllSlots.All() {
+		placements[slot] &= handedOff | 1<<slot
+	}
+	for index := range handedOff.All() {
+		if placements.FindHolders(1<<index).Count() <= protocol.ParityFragmentCount {
+			return nil
+		}
+	}
+	if handedOff == 0 {
+		return nil
+	}
+	return &placements
 }
 
 // CopyParts reads whole fragments of the part, and so can fail where a download would not.
