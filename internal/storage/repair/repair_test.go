@@ -179,7 +179,7 @@ func TestSourceEndsEarly(t *testing.T) {
 func testSourceEndsEarly(t *testing.T) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/large"
-	c.putObject(key, 6*erasure.MaxStripeLength)
+	c.putObject(key, (erasure.MaxBlockStripes+2)*erasure.MaxStripeLength)
 	c.putObjects("later", 10)
 	c.waitForRepair()
 	holders := c.getHolders(key)
