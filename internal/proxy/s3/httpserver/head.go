@@ -49,12 +49,10 @@ func (w *worker) readHead() error {
 	if err != nil {
 		return err
 	}
-	if bytes.Count(head, []byte("\n")) > 1+usualHeaderCount && !w.acquireLargeHead() {
-		return errTooManyLargeHeads
-	}
-	requestLine, headerLines := cutLine(w.copyHead(head))
+	w.head = append(buffer.Get(len(head))[:0], head...)
 	reader.Discard(len(head) + len("\r\n"))
-	if e.Headers, err = appendHeaders(e.Headers, headerLines); err != nil {
+	requestLine, err := w.splitHead()
+	if err != nil {
 		return err
 	}
 	if err := w.parseRequestLine(requestLine); err != nil {
@@ -90,14 +88,24 @@ func (w *worker) releaseLargeHead() {
 	}
 }
 
-// copyHead returns a string that is immutable unless the handler calls ReleaseStrings.
-func (w *worker) copyHead(head []byte) string {
-	w.head = append(buffer.Get(len(head))[:0], head...)
-	return buffer.AliasString(w.head)
+// findHead returns the lines of the head at the start of buffered except the final empty one, or nil. It also returns nil
+// if an empty line precedes the head.
+func findHead(buffered []byte) []byte {
+	for length := 0; ; {
+		offset := bytes.IndexByte(buffered[length:], '\n')
+		if offset < len("\r") || buffered[length+offset-1] != '\r' {
+			return nil
+		} else if offset > len("\r") {
+			length += offset + 1
+		} else if length > 0 {
+			return buffered[:length]
+		} else {
+			return nil
+		}
+	}
 }
 
-// peekHead waits for a whole head, and returns its lines except the final empty one. It discards
-// the empty lines before the head, and converts the header names to lower case.
+// peekHead waits for a whole head, and returns its lines except the final empty one. It discards the empty lines before the head.
 func peekHead(reader *bufio.Reader) ([]byte, error) {
 	for lineStart, searchStart := 0, 0; ; {
 		buffered, err := reader.Peek(max(reader.Buffered(), searchStart+1))
@@ -119,43 +127,40 @@ func peekHead(reader *bufio.Reader) ([]byte, error) {
 		case len(line) == 0:
 			reader.Discard(searchStart)
 			searchStart = 0
-		case lineStart > 0 && !normalizeName(line):
-			return nil, errors.New("a header line does not start with a token and a colon")
 		}
 		lineStart = searchStart
 	}
 }
 
-// normalizeName converts the name of a header line to lower case.
-func normalizeName(line []byte) (isValid bool) {
-	for index, character := range line {
-		if 'A' <= character && character <= 'Z' {
-			line[index] += 'a' - 'A'
-		} else if !httpguts.IsTokenRune(rune(character)) {
-			return character == ':' && index > 0
-		}
+// splitHead sets the headers of w.exchange from w.head, whose lines all end with CRLF. It converts their names to lower case.
+// The strings are immutable unless the handler calls ReleaseStrings.
+func (w *worker) splitHead() (requestLine string, _ error) {
+	head, e := w.head, &w.exchange
+	text := buffer.AliasString(head)
+	lineEnd := findControlCharacter(head, 0)
+	if head[lineEnd] != '\r' || head[lineEnd+1] != '\n' {
+		return "", errors.New("the request line has a control character")
 	}
-	return false
-}
-
-// cutLine requires that the first LF of lines follows a CR.
-func cutLine(lines string) (line, rest string) {
-	end := strings.IndexByte(lines, '\n')
-	return lines[:end-1], lines[end+1:]
-}
-
-func appendHeaders(headers httpheader.List, lines string) (httpheader.List, error) {
-	for line := ""; lines != ""; {
-		line, lines = cutLine(lines)
-		name, value, _ := strings.Cut(line, ":")
-		if !httpguts.ValidHeaderFieldValue(value) {
-			return headers, errors.New("a header value has a control character")
-		} else if len(headers) == maxHeaderCount {
-			return headers, errTooManyHeaders
+	requestLine = text[:lineEnd]
+	for lineStart := lineEnd + len("\r\n"); lineStart < len(head); lineStart = lineEnd + len("\r\n") {
+		nameEnd := lineStart + normalizeName(head[lineStart:])
+		if nameEnd == lineStart || head[nameEnd] != ':' {
+			return "", errors.New("a header line does not start with a token and a colon")
 		}
-		headers = append(headers, httpheader.Field{Name: name, Value: textproto.TrimString(value)})
+		for lineEnd = findControlCharacter(head, nameEnd); head[lineEnd] == '\t'; {
+			lineEnd = findControlCharacter(head, lineEnd+1)
+		}
+		switch {
+		case head[lineEnd] != '\r' || head[lineEnd+1] != '\n':
+			return "", errors.New("a header value has a control character")
+		case len(e.Headers) == usualHeaderCount && !w.acquireLargeHead():
+			return "", errTooManyLargeHeads
+		case len(e.Headers) == maxHeaderCount:
+			return "", errTooManyHeaders
+		}
+		e.Headers = append(e.Headers, httpheader.Field{Name: text[lineStart:nameEnd], Value: textproto.TrimString(text[nameEnd+1 : lineEnd])})
 	}
-	return headers, nil
+	return requestLine, nil
 }
 
 func (w *worker) parseRequestLine(line string) error {
@@ -165,8 +170,6 @@ func (w *worker) parseRequestLine(line string) error {
 	switch {
 	case !httpguts.ValidHeaderFieldName(method):
 		return errors.New("the method is not a token")
-	case !httpguts.ValidHeaderFieldValue(target) || strings.Contains(target, "\t"):
-		return errors.New("the request target has a control character")
 	case !w.isHTTP11 && version != "HTTP/1.0":
 		return errors.New("the version is neither HTTP/1.1 nor HTTP/1.0")
 	}

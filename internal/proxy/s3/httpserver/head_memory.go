@@ -15,7 +15,11 @@ const (
 // waitForHead is peekHead. Above maxIncompleteHeads it closes the connection that has waited longest, so that stalled
 // clients do not keep new ones out.
 func (w *worker) waitForHead(reader *bufio.Reader) ([]byte, error) {
-	if buffered, _ := reader.Peek(reader.Buffered()); len(buffered) > 0 && !bytes.Contains(bytes.TrimLeft(buffered, "\r\n"), []byte("\r\n\r\n")) {
+	buffered, _ := reader.Peek(reader.Buffered())
+	if head := findHead(buffered); head != nil {
+		return head, nil
+	}
+	if len(buffered) > 0 && !bytes.Contains(bytes.TrimLeft(buffered, "\r\n"), []byte("\r\n\r\n")) {
 		defer w.server.incompleteHeads.removeTransport(w.server.incompleteHeads.addTransport(w.socket.transport))
 	}
 	return peekHead(reader)

@@ -142,12 +142,32 @@ func (v *Verifier) parseQuery(request *Request, now time.Time) (Signature, error
 	return signature, nil
 }
 
-// parseTimestamp rewrites timestampLayout as RFC 3339, which package time parses several times faster.
+var errTimestamp = errors.New("the timestamp is no valid time of the form " + timestampLayout)
+
+// parseTimestamp is time.Parse with timestampLayout, but several times faster.
 func parseTimestamp(text string) (time.Time, error) {
-	if len(text) != len(timestampLayout) || text[len(text)-1] != 'Z' {
-		return time.Time{}, errors.New("the timestamp has another length or zone")
+	if len(text) != len(timestampLayout) || text[dateLength] != 'T' || text[len(text)-1] != 'Z' {
+		return time.Time{}, errTimestamp
 	}
-	return time.Parse(time.RFC3339, text[:4]+"-"+text[4:6]+"-"+text[6:11]+":"+text[11:13]+":"+text[13:])
+	date, isDate := parseDigits(text[:dateLength])
+	clock, isClock := parseDigits(text[dateLength+1 : len(text)-1])
+	month, day, hour, minute, second := date/100%100, date%100, clock/10000, clock/100%100, clock%100
+	result := time.Date(date/10000, time.Month(month), day, hour, minute, second, 0, time.UTC)
+	// time.Date moves a day that its month lacks into the next month.
+	if !isDate || !isClock || month < 1 || month > 12 || day < 1 || hour > 23 || minute > 59 || second > 59 || day > 28 && result.Day() != day {
+		return time.Time{}, errTimestamp
+	}
+	return result, nil
+}
+
+func parseDigits(text string) (value int, isValid bool) {
+	for _, digit := range []byte(text) {
+		if digit < '0' || digit > '9' {
+			return 0, false
+		}
+		value = 10*value + int(digit-'0')
+	}
+	return value, true
 }
 
 // parseCredential requires a valid signature.timestamp.
