@@ -97,9 +97,9 @@ func (s *Session) CreateBucket() error {
 	s.client.dialect.appendCreateBucket(&s.message, endpoint.host, endpoint.basePath+"/"+c.dataset.Bucket)
 	_, err = connection.stream.Write(s.message)
 	if err == nil {
-		err = s.readHeader()
+		err = s.readHead()
 	}
-	if err == nil && s.header.StatusCode()/100 != 2 && s.header.StatusCode() != http.StatusConflict {
+	if err == nil && s.head.statusCode/100 != 2 && s.head.statusCode != http.StatusConflict {
 		err = s.readStatusError()
 	}
 	if err != nil {

@@ -29,11 +29,11 @@ func (s *Session) ListPage(dataset *workload.Dataset, key uint32) error {
 	s.message.append("\r\n")
 	_, err = connection.stream.Write(s.message)
 	if err == nil {
-		err = s.readHeader()
+		err = s.readHead()
 	}
 	if err != nil {
 		return err
-	} else if s.header.StatusCode() != http.StatusOK {
+	} else if s.head.statusCode != http.StatusOK {
 		return s.readStatusError()
 	}
 	return s.readBody(io.Discard)

@@ -30,9 +30,11 @@ type connection struct {
 	requestCount int
 }
 
+func (c *connection) usesTLS() bool { return c.stream != net.Conn(c.socket) }
+
 // writeSegments consumes the list segments.
 func (c *connection) writeSegments(segments [][]byte) error {
-	if c.stream == net.Conn(c.socket) {
+	if !c.usesTLS() {
 		return c.socket.WriteSegments(segments)
 	}
 	for _, segment := range segments {

@@ -12,8 +12,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 
-	"github.com/valyala/fasthttp"
-
 	"ecstore/internal/tools/bench/history"
 	"ecstore/internal/tools/bench/workload"
 )
@@ -40,10 +38,10 @@ func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %q", e.Sta
 // readResponse verifies the response whose header has been read, fills in
 // operation, and returns the size of the object bytes moved.
 func (s *Session) readResponse(operation *history.Operation) (int64, error) {
-	if count, valid := parseNumber(s.header.Peek(backendRequestsHeader), ""); valid {
+	if count, valid := parseNumber(s.head.backendRequests, ""); valid {
 		operation.BackendRequests = uint8(min(count, math.MaxUint8))
 	}
-	switch status := s.header.StatusCode(); {
+	switch status := s.head.statusCode; {
 	case status == http.StatusNotFound && operation.Kind != history.Put && operation.Kind != history.PutIfAbsent:
 		operation.Outcome = history.NotFound
 		return 0, s.readBody(io.Discard)
@@ -58,7 +56,7 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 		var valid bool
 		operation.ETagHash, valid = s.hashETag()
 		if !valid { // VerifyPutETag checks the value
-			return 0, newWrongAnswer("PUT returned ETag %q, which is not an MD5", s.header.Peek("ETag"))
+			return 0, newWrongAnswer("PUT returned ETag %q, which is not an MD5", s.head.etag)
 		}
 	}
 	return s.request.size, s.readBody(io.Discard)
@@ -67,7 +65,7 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 func (s *Session) readStatusError() error {
 	var body prefixBuffer
 	_ = s.readBody(&body) // the status is the result even if its body is cut short
-	return &StatusError{s.header.StatusCode(), string(body)}
+	return &StatusError{s.head.statusCode, string(body)}
 }
 
 // readObject verifies a successful GET or HEAD against the version that its Content-Type names.
@@ -95,24 +93,24 @@ func (s *Session) readObject(operation *history.Operation) (int64, error) {
 
 func (s *Session) readVersionHeaders(operation *history.Operation) error {
 	var valid bool
-	operation.DataID, valid = parseNumber(s.header.ContentType(), contentTypePrefix)
+	operation.DataID, valid = parseNumber(s.head.contentType, contentTypePrefix)
 	if !valid {
-		return newWrongAnswer("Content-Type %q names no write", s.header.ContentType())
+		return newWrongAnswer("Content-Type %q names no write", s.head.contentType)
 	}
 	operation.ETagHash, valid = s.hashETag()
 	if !valid {
-		return newWrongAnswer("ETag %q is not an MD5", s.header.Peek("ETag"))
+		return newWrongAnswer("ETag %q is not an MD5", s.head.etag)
 	}
 	s.lastRead = version{operation.DataID, s.digest}
 	tagHeader, valuePrefix := s.client.dialect.getTagHeader()
-	tags := s.header.Peek(tagHeader)
+	tags := s.head.tags
 	isECStore := s.client.cluster.System == SystemECStore
 	operation.TagID, _ = parseNumber(tags, valuePrefix)
 	if operation.TagID == 0 && (isECStore || len(tags) > 0) {
 		return newWrongAnswer("%s %q names no write", tagHeader, tags)
 	}
 	if isECStore && operation.BackendRequests == 0 {
-		return newWrongAnswer("%s %q is not a positive number", backendRequestsHeader, s.header.Peek(backendRequestsHeader))
+		return newWrongAnswer("%s %q is not a positive number", backendRequestsHeader, s.head.backendRequests)
 	}
 	return nil
 }
@@ -128,14 +126,14 @@ func (s *Session) checkExtent() (start, end int64, err error) {
 		s.message.appendNumber("bytes ", start, "-")
 		s.message.appendNumber("", end-1, "/")
 		s.message.appendNumber("", s.content.Size, "")
-		if actual := s.header.Peek("Content-Range"); !bytes.Equal(actual, s.message) {
+		if actual := s.head.contentRange; !bytes.Equal(actual, s.message) {
 			return 0, 0, newWrongAnswer("Content-Range is %q, expected %q", actual, string(s.message))
 		}
 	}
-	if s.header.StatusCode() != expectedStatus {
-		return 0, 0, newWrongAnswer("status is %d, expected %d", s.header.StatusCode(), expectedStatus)
+	if s.head.statusCode != expectedStatus {
+		return 0, 0, newWrongAnswer("status is %d, expected %d", s.head.statusCode, expectedStatus)
 	}
-	if length := int64(s.header.ContentLength()); length >= 0 && length != end-start {
+	if length := int64(s.head.contentLength); length >= 0 && length != end-start {
 		return 0, 0, newWrongAnswer("Content-Length is %d, expected %d", length, end-start)
 	}
 	return start, end, nil
@@ -143,7 +141,7 @@ func (s *Session) checkExtent() (start, end int64, err error) {
 
 // hashETag returns the value for Operation.ETagHash, or false if the ETag is not an MD5.
 func (s *Session) hashETag() (uint32, bool) {
-	etag := bytes.Trim(s.header.Peek("ETag"), `"`)
+	etag := bytes.Trim(s.head.etag, `"`)
 	if len(etag) != hex.EncodedLen(md5.Size) {
 		return 0, false
 	}
@@ -173,8 +171,8 @@ func parseNumber(value []byte, prefix string) (uint32, bool) {
 	if len(value) <= len(prefix) || string(value[:len(prefix)]) != prefix {
 		return 0, false
 	}
-	number, err := fasthttp.ParseUint(value[len(prefix):])
-	if err != nil || number > math.MaxUint32 {
+	number, isValid := parseDecimal(value[len(prefix):])
+	if !isValid || number > math.MaxUint32 {
 		return 0, false
 	}
 	return uint32(number), true
@@ -182,12 +180,11 @@ func parseNumber(value []byte, prefix string) (uint32, bool) {
 
 // readBody passes the response body to sink, straight from the read buffer.
 func (s *Session) readBody(sink io.Writer) error {
-	const chunked = -1 // fasthttp's content length for chunked transfer encoding
-	remaining := s.header.ContentLength()
+	remaining := s.head.contentLength
 	switch {
-	case s.request.Kind == history.Head || s.header.StatusCode() == http.StatusNoContent:
+	case s.request.Kind == history.Head || s.head.statusCode == http.StatusNoContent:
 		remaining = 0
-	case remaining == chunked: // rare, so the connection is closed instead of parsing trailers
+	case remaining == lengthChunked: // rare, so the connection is closed instead of parsing trailers
 		_, err := io.Copy(sink, httputil.NewChunkedReader(s.reader))
 		return err
 	case remaining < 0:

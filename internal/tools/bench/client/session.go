@@ -1,14 +1,11 @@
 package client
 
 import (
-	"bufio"
 	"crypto/md5"
 	"errors"
 	"net/http"
 	"os"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"ecstore/internal/tools/bench/eventloop"
 	"ecstore/internal/tools/bench/history"
@@ -35,14 +32,10 @@ type Session struct {
 	digest     [md5.Size]byte
 	verifier   bodyVerifier
 	lastRead   version
-	// responseParser is nil except from a response's first byte to its last.
+	// partialHead has the start of a response while the session waits for more without a responseParser.
+	partialHead []byte
+	// responseParser is nil except while a response is being read.
 	*responseParser
-}
-
-// responseParser holds the memory that reading one response takes.
-type responseParser struct {
-	reader *bufio.Reader
-	header fasthttp.ResponseHeader
 }
 
 // NewSession returns a session for use by task.
@@ -90,32 +83,12 @@ func (s *Session) finish(endpoint *endpoint, now time.Duration) {
 	if isExhausted && s.reusable {
 		connection.socket.ResetOnClose()
 	}
-	if s.reusable && !isExhausted && !s.header.ConnectionClose() && s.reader.Buffered() == 0 {
+	if s.reusable && !isExhausted && !s.head.closesConnection && s.reader.Buffered() == 0 {
 		connection.idleSince, endpoint.idle = now, append(endpoint.idle, connection)
 	} else {
 		connection.socket.Close()
 	}
 	s.releaseParser()
-}
-
-// readHeader waits for the response, and only then takes a parser for it.
-func (s *Session) readHeader() error {
-	if err := s.connection.socket.AwaitReadable(); err != nil {
-		return err
-	}
-	if c, last := s.client, len(s.client.idleParsers)-1; last >= 0 {
-		s.responseParser, c.idleParsers = c.idleParsers[last], c.idleParsers[:last]
-	} else {
-		s.responseParser = &responseParser{reader: bufio.NewReaderSize(nil, readBufferSize)}
-	}
-	s.reader.Reset(s.connection.stream)
-	return s.header.Read(s.reader)
-}
-
-func (s *Session) releaseParser() {
-	if s.responseParser != nil {
-		s.client.idleParsers, s.responseParser = append(s.client.idleParsers, s.responseParser), nil
-	}
 }
 
 func (s *Session) extendDeadline() {
@@ -151,7 +124,7 @@ func (s *Session) exchange(operation *history.Operation) (int64, error) {
 		_, sendErr = s.connection.stream.Write(s.message)
 	}
 	// A server that refuses an upload can answer and close before the body is sent.
-	if err := s.readHeader(); err != nil {
+	if err := s.readHead(); err != nil {
 		return 0, errors.Join(sendErr, err)
 	}
 	bodySize, err := s.readResponse(operation)
@@ -188,7 +161,7 @@ func classifyError(err error) history.Outcome {
 	switch {
 	case errors.Is(err, errWrongAnswer):
 		return history.WrongAnswer
-	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		return history.Timeout
 	default:
 		return history.ConnectionLost

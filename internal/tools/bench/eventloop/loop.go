@@ -24,6 +24,10 @@ const (
 	BatchInterval = 150 * time.Microsecond
 	// From minBatchedTaskCount tasks on, one round through them takes much longer than BatchInterval.
 	minBatchedTaskCount = 100
+	// Run sleeps for the time in which 1/batchesPerRound of its tasks get an event, but at most maxBatchInterval. That adds
+	// about half of this fraction to the latency, and makes the wake-ups per request independent of the request rate.
+	batchesPerRound  = 16
+	maxBatchInterval = 500 * time.Microsecond
 )
 
 // Loop multiplexes tasks and their connections.
@@ -123,17 +127,25 @@ func (t *Task) waitUntil(wakeTime time.Time) bool {
 
 // Run resumes tasks until all have returned.
 func (l *Loop) Run() {
-	for timeout := time.Duration(0); len(l.tasks) > 0; {
+	for timeout, interval := time.Duration(0), BatchInterval; len(l.tasks) > 0; {
 		eventCount := l.pollWithTimeout(timeout)
 		timeout = 0
 		if l.hasBacklog(eventCount) {
 			continue
 		} else if eventCount > 0 && len(l.tasks) >= minBatchedTaskCount {
-			SleepThread(BatchInterval)
+			interval = adjustInterval(interval, eventCount*batchesPerRound < len(l.tasks))
+			SleepThread(interval)
 		} else {
 			timeout = deadlineResolution
 		}
 	}
+}
+
+func adjustInterval(interval time.Duration, wasBatchSmall bool) time.Duration {
+	if wasBatchSmall {
+		return min(interval+interval/8, maxBatchInterval)
+	}
+	return max(interval-interval/8, BatchInterval)
 }
 
 // Poll resumes the tasks that can continue, without blocking. It reports
