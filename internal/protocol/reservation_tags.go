@@ -76,20 +76,21 @@ func (t *TagReservations) GetNextCeiling(proposedNanos uint64) uint64 {
 // GetGeneration must be called before the KeyState for Report is read.
 func (t *TagReservations) GetGeneration() uint64 { return t.generation.Load() }
 
-// Report follows k.Report. It adds the reservation of the key to reply, and then makes the one that request proposes. If it
-// returns false, k may be outdated, and the reply to the read has to be built again. p is the view of the reply.
+// Report follows k.Report. It adds the reservation of the key to the reply to a first read or a guarding ballot, and then makes the
+// one that request proposes. If it returns false, k may be outdated, and the reply has to be built again. p is the view of the reply.
 func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, reply *Reply, generation uint64) (isCurrent bool) {
-	isBallot := request.Kind == RequestBallot && reply.Consensus != nil
-	if !isBallot && (request.Kind != RequestRead || !request.NeedsWallClock) {
+	isGuard := request.Kind == RequestBallot && k.Consensus != nil && !k.Consensus.Guarded.IsZero()
+	if !isGuard && (request.Kind != RequestRead || !request.NeedsWallClock) {
 		return true
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isBallot && !k.Consensus.Guarded.IsZero() {
+	if t.generation.Load() != generation {
+		return false
+	}
+	if isGuard {
 		// A read that has missed the guard must not reserve after this reply.
 		t.generation.Add(1)
-	} else if !isBallot && t.generation.Load() != generation {
-		return false
 	}
 	entry, exists := t.entries[request.Key]
 	reserved := entry.getStateID()
