@@ -144,7 +144,7 @@ func (u *Update) sendProposals() {
 // with the newest such version count.
 func (u *Update) observeProposalReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	p := &u.proposal
-	if reply.Assignment != nil && !mutation.IsDisabled("a new epoch ends the proposal of a tag update") {
+	if reply.Assignment != nil {
 		// The round of the reservation follows the new epoch.
 		p.discardSlots(protocol.AllSlots)
 	}

@@ -22,7 +22,7 @@ const (
 	proposeNever proposalMode = iota
 	// proposeAgreed is the rule of a real proxy.
 	proposeAgreed
-	// proposeServerTime adds the steps of the servers' clocks to each proposal, so that proposals are kept although time goes back.
+	// proposeServerTime gives a proxy the servers' time within 100 ms, also after a step, so that proposals are kept although time goes back.
 	proposeServerTime
 	// proposeAlways proposes the time of the proxy, however wrong that is.
 	proposeAlways
@@ -42,10 +42,20 @@ func (p *proxy) enableProposals(origin *change.Origin) {
 	}
 	origin.ClockAgreement, origin.Uptime = p.clockAgreement, p.getUptime()
 	if c.proposalMode == proposeServerTime {
-		origin.WallNanos += uint64(c.serverClockOffset - p.wallSkew.Truncate(100*time.Millisecond))
+		origin.WallNanos = uint64(wallEpoch + c.now + c.serverClockOffset + p.wallSkew%(100*time.Millisecond))
+		p.sampleServerClocks()
 	}
 	if c.proposalMode != proposeAgreed {
 		p.clockAgreement.RecordServerTime(origin, origin.WallNanos)
+	}
+}
+
+// sampleServerClocks stands for the pings of a real proxy. A server ignores a proposal whose deadline does not name its boot.
+func (p *proxy) sampleServerClocks() {
+	for _, s := range p.cluster.servers {
+		if s.isUp {
+			p.peerClocks[s.index].Observe(s.getInstant(), p.getUptime(), p.getUptime())
+		}
 	}
 }
 
