@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 var (
@@ -189,12 +190,15 @@ func (c *cluster) fork(seed uint64, trace io.Writer) *cluster {
 			}
 		}
 		s.memory = memory{sequence: s.sequence, retired: s.retired, knownMapVersion: s.knownMapVersion, isTickPending: true, partitionMemory: partitionMemory}
+		s.reservations, s.tags = new(protocol.ReservationLog), new(protocol.TagReservations)
+		s.tags.SetCeiling(s.disk.tagCeilingNanos)
 		for index := range s.retired {
 			s.retired[index] = slices.Clone(s.retired[index])
 		}
 	}
 	for _, p := range f.proxies {
 		p.cluster, p.cache, p.peerClocks, p.pending = f, slices.Clone(p.cache), slices.Clone(p.peerClocks), nil
+		p.clockAgreement = new(change.ClockAgreement)
 	}
 	return f
 }
