@@ -17,20 +17,25 @@ type congestionControl struct {
 	delay time.Duration
 	// expiry is when the delay ends, unless more replies are late.
 	expiry time.Time
+	// doubledAt is the time of the latest increase.
+	doubledAt time.Time
 }
 
 // recordScan doubles the delay after a scan whose median reply has used a quarter of its timeout, and
-// shrinks it after another.
+// shrinks it after another. A scan that began before the latest increase says nothing about its effect. Without that rule,
+// one stall under many concurrent scans would raise the delay to its maximum.
 func (c *congestionControl) recordScan(medianLatency time.Duration, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.After(c.expiry) {
 		c.delay = 0
 	}
-	if deadline := c.timing.Deadline; medianLatency > c.timing.GetReplyTimeout()/4 {
-		c.delay, c.expiry = min(max(2*c.delay, deadline/20), 2*deadline), now.Add(4*deadline)
-	} else {
+	deadline := c.timing.Deadline
+	switch {
+	case medianLatency <= c.timing.GetReplyTimeout()/4:
 		c.delay -= c.delay / 8
+	case !now.Add(-medianLatency).Before(c.doubledAt):
+		c.delay, c.expiry, c.doubledAt = min(max(2*c.delay, deadline/20), 2*deadline), now.Add(4*deadline), now
 	}
 }
 

@@ -40,14 +40,23 @@ func TestStepsAreDelayedOnlyWhileMostRepliesAreLate(t *testing.T) {
 		recordScans(s, false, 1, 6, time.Second)
 		require.Zero(t, measureDelay(ClassRepair), "a minority lags")
 
-		recordScans(s, false, 10, 7, time.Second)
+		recordScans(s, false, 16, 7, time.Second)
+		require.Equal(t, s.timing.Deadline/20, measureDelay(ClassCatchUp), "concurrent scans have met one stall")
+
+		recordSuccessiveLateScans := func() {
+			for range 10 {
+				time.Sleep(time.Second)
+				recordScans(s, false, 1, 7, time.Second)
+			}
+		}
+		recordSuccessiveLateScans()
 		require.Zero(t, measureDelay(ClassPeerScan))
 		require.Equal(t, 2*s.timing.Deadline, measureDelay(ClassCatchUp))
 		require.Equal(t, 2*s.timing.Deadline, measureDelay(ClassRepair))
 		time.Sleep(s.timing.Deadline)
 		require.Zero(t, measureDelay(ClassRepair), "no late reply for five deadlines")
 
-		recordScans(s, false, 10, 7, time.Second)
+		recordSuccessiveLateScans()
 		recordScans(s, false, 40, 0, 0)
 		require.Less(t, measureDelay(ClassRepair), s.timing.Deadline/50)
 	})
