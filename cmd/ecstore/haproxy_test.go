@@ -56,6 +56,19 @@ func TestHAProxyPassesOnTheCloseOfAClient(t *testing.T) {
 	require.True(t, <-wasClosed)
 }
 
+func TestHAProxyAnswersAReadAfterAHalfClose(t *testing.T) {
+	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, _ *http.Request) {
+		// The handler takes long enough for the FIN to arrive first.
+		time.Sleep(100 * time.Millisecond)
+		w.WriteHeader(http.StatusNoContent)
+	})
+	sendHead(t, connection, http.MethodGet, "")
+	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusNoContent, response.StatusCode)
+}
+
 func TestHAProxyMarksChangesOnIdleConnections(t *testing.T) {
 	const name = "X-Ecstore-Unconfirmed-Client"
 	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, r *http.Request) { w.Header()[name] = r.Header[name] })

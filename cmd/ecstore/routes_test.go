@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -30,12 +31,14 @@ func startHAProxy(t *testing.T, table routingTable, groupCount int, handle func(
 	directory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", testport.Reserve(t, 1))
 	example, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
 	require.NoError(t, err)
-	configuration, _, _ := strings.Cut(strings.NewReplacer("/etc/haproxy", directory, ":9000\n", address+"\n").Replace(string(example)), "\nbackend ")
+	configuration, backends, _ := strings.Cut(strings.NewReplacer("/etc/haproxy", directory, ":9000\n", address+"\n").Replace(string(example)), "\nbackend ")
+	serverLines := regexp.MustCompile(`(?m)(^  server .*\n)+`)
 	closedPort := testport.Reserve(t, 1)
 	for group := range groupCount {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(group, w, r) }))
 		t.Cleanup(server.Close)
-		configuration += fmt.Sprintf("\nbackend group-%d\n  server stopped 127.0.0.1:%d\n  server proxy %s\n", group, closedPort, server.Listener.Addr())
+		servers := fmt.Sprintf("  server stopped 127.0.0.1:%d\n  server proxy %s\n", closedPort, server.Listener.Addr())
+		configuration += "\nbackend " + serverLines.ReplaceAllString(strings.ReplaceAll(backends, "group-0", fmt.Sprint("group-", group)), servers)
 	}
 	var routes bytes.Buffer
 	table.writeText(&routes)
