@@ -94,6 +94,8 @@ func New(config Config) *Proxy {
 		config.Registerer.MustRegister(p.cluster)
 	}
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
+	// Conditional changes of a key run one after another, so without sharing they would wait for distant clients even longer.
+	p.overwriteSharer.maxProbeDelay = maxDistantProbeDelay
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }

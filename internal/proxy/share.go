@@ -24,6 +24,8 @@ var (
 // that has not begun, and returns after it, so the round lies within its own duration. The last member runs, and
 // overwrites the others at the instant at which they take effect. journal/shared-writes.md has the gain.
 type sharer struct {
+	// maxProbeDelay is how long changes wait for the client of another. It defaults to maxLocalProbeDelay.
+	maxProbeDelay time.Duration
 	// slots is a direct-mapped table. A key whose slot is taken by another is not shared.
 	slots [shareSlotCount]shareSlot
 }
@@ -39,7 +41,7 @@ type shareSlot struct {
 type sharedRound struct {
 	// memberCount is final once start is closed, and headers and err once done is.
 	start, done chan struct{}
-	// probeOverdue is closed once the change that runs has waited maxSharedProbeDelay for its client.
+	// probeOverdue is closed once the change that runs has waited sharer.maxProbeDelay for its client.
 	probeOverdue chan struct{}
 	memberCount  int
 	timer        *time.Timer
@@ -47,20 +49,21 @@ type sharedRound struct {
 	err          error
 }
 
-// joinRound returns the result of a call of run, by this or another goroutine, that began after joinRound did. It passes
-// run its round, which is nil for a change that runs at once or alone.
-func (s *sharer) joinRound(key string, run func(*sharedRound) (headers string, _ error)) (headers string, _ error) {
+// writeFunc runs a change, and returns the headers that it has stored.
+type writeFunc func(object.Client) (headers string, _ error)
+
+// joinRound returns the result of a call of write, by this or another goroutine, that began after joinRound did.
+func (s *sharer) joinRound(key string, client object.Client, write writeFunc) (headers string, _ error) {
 	slot := &s.slots[maphash.String(shareSeed, key)%shareSlotCount]
 	slot.mutex.Lock()
 	switch {
 	case slot.running == 0:
 		slot.key, slot.running = key, 1
 		slot.mutex.Unlock()
-		defer slot.finishRound()
-		return run(nil)
+		return s.runRound(slot, nil, client, write)
 	case slot.key != key:
 		slot.mutex.Unlock()
-		return run(nil)
+		return write(client)
 	case slot.next == nil:
 		round := &sharedRound{start: make(chan struct{}), done: make(chan struct{}), probeOverdue: make(chan struct{}), err: errRoundPanicked}
 		slot.next, round.timer = round, time.AfterFunc(maxShareDelay, func() { slot.startOverdueRound(round) })
@@ -75,13 +78,12 @@ func (s *sharer) joinRound(key string, run func(*sharedRound) (headers string, _
 		case <-round.done:
 			return round.headers, round.err
 		case <-round.probeOverdue:
-			return run(nil) // The client of the next round may be unreachable too.
+			return write(client) // The client of the next round may be distant too.
 		}
 	}
 	round.timer.Stop()
-	defer slot.finishRound()
 	defer close(round.done)
-	round.headers, round.err = run(round)
+	round.headers, round.err = s.runRound(slot, round, client, write)
 	return round.headers, round.err
 }
 
@@ -93,11 +95,11 @@ func (s *sharer) shareChange(key string, client object.Client, change func(objec
 }
 
 // shareWrite is shareChange that also returns the headers which the write of the round has stored.
-func (s *sharer) shareWrite(key string, client object.Client, write func(object.Client) (headers string, _ error)) (headers string, _ error) {
+func (s *sharer) shareWrite(key string, client object.Client, write writeFunc) (headers string, _ error) {
 	for hasRun := false; ; {
-		headers, err := s.joinRound(key, func(round *sharedRound) (string, error) {
+		headers, err := s.joinRound(key, client, func(client object.Client) (string, error) {
 			hasRun = true
-			return write(wrapClient(client, round))
+			return write(client)
 		})
 		if hasRun || !errors.Is(err, object.ErrAbandoned) && !errors.Is(err, errLateLanding) {
 			return headers, err

@@ -1,28 +1,38 @@
 package proxy
 
 import (
+	"cmp"
 	"time"
 
 	"ecstore/internal/object"
 )
 
-// maxSharedProbeDelay exceeds the round trip to a distant client.
-const maxSharedProbeDelay = 500 * time.Millisecond
+const (
+	// maxLocalProbeDelay exceeds the round trip to a client in the same data center.
+	maxLocalProbeDelay = 3 * time.Millisecond
+	// maxDistantProbeDelay exceeds the round trip to a distant client.
+	maxDistantProbeDelay = 500 * time.Millisecond
+)
 
-// roundClient is the client of the change that runs a sharedRound. It releases the other members if a probe is overdue.
+// roundClient is the client of a change that others wait for. Once its probe is overdue, they continue without it.
 type roundClient struct {
 	object.Client
-	// probeOverdue is that of the round, and nil once it is closed.
-	probeOverdue chan struct{}
-	probeStart   time.Time
+	// slot is nil once the change has left it. round is nil for a change that has started at once.
+	slot          *shareSlot
+	round         *sharedRound
+	maxProbeDelay time.Duration
+	probeStart    time.Time
 }
 
-// wrapClient returns the client for the change that runs round, which may be nil.
-func wrapClient(client object.Client, round *sharedRound) object.Client {
-	if client != nil && round != nil {
-		return &roundClient{Client: client, probeOverdue: round.probeOverdue}
+// runRound calls write for the running round of slot, and then finishes that round unless an overdue probe has done so.
+func (s *sharer) runRound(slot *shareSlot, round *sharedRound, client object.Client, write writeFunc) (headers string, _ error) {
+	if client == nil {
+		defer slot.finishRound()
+		return write(nil)
 	}
-	return client
+	c := &roundClient{Client: client, slot: slot, round: round, maxProbeDelay: cmp.Or(s.maxProbeDelay, maxLocalProbeDelay)}
+	defer c.leaveSlot()
+	return write(c)
 }
 
 // PollProbe implements object.Client.
@@ -31,9 +41,18 @@ func (c *roundClient) PollProbe(startTime *time.Duration) (isAnswered bool) {
 		c.probeStart = time.Now()
 	}
 	isAnswered = c.Client.PollProbe(startTime)
-	if !isAnswered && c.probeOverdue != nil && time.Since(c.probeStart) >= maxSharedProbeDelay {
-		close(c.probeOverdue)
-		c.probeOverdue = nil
+	if !isAnswered && c.slot != nil && time.Since(c.probeStart) >= c.maxProbeDelay {
+		if c.round != nil {
+			close(c.round.probeOverdue)
+		}
+		c.leaveSlot()
 	}
 	return isAnswered
+}
+
+func (c *roundClient) leaveSlot() {
+	if c.slot != nil {
+		c.slot.finishRound()
+		c.slot = nil
+	}
 }

@@ -44,7 +44,7 @@ func TestUnreachableClientsDelayASharedChangeOnlyOnce(t *testing.T) {
 				client := constantClient{isReachable: index == 1}
 				if err := sharer.shareChange("key", client, change); client.isReachable {
 					assert.NoError(t, err)
-					assert.LessOrEqual(t, time.Since(start), maxShareDelay+maxSharedProbeDelay)
+					assert.LessOrEqual(t, time.Since(start), 2*pollInterval)
 				} else {
 					assert.ErrorIs(t, err, object.ErrAbandoned)
 				}
@@ -52,5 +52,34 @@ func TestUnreachableClientsDelayASharedChangeOnlyOnce(t *testing.T) {
 			synctest.Wait()
 		}
 		group.Wait()
+	})
+}
+
+func TestDistantWritersDoNotSlowLocalWritersOfTheirKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeDuration, roundTrip = 5 * time.Millisecond, 150 * time.Millisecond
+		change := func(client object.Client) error {
+			for probeTime := new(time.Duration); !client.PollProbe(probeTime); {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(writeDuration)
+			return nil
+		}
+		sharer, end := new(sharer), time.Now().Add(2*time.Second)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for range 4 {
+			writers.Go(func() {
+				for time.Now().Before(end) {
+					client := &distantClient{waitForRoundTrip: func() { time.Sleep(roundTrip) }}
+					assert.NoError(t, sharer.shareChange("key", client, change))
+				}
+			})
+		}
+		writeCount := 0
+		for ; time.Now().Before(end); writeCount++ {
+			assert.NoError(t, sharer.shareChange("key", constantClient{isReachable: true}, change))
+		}
+		assert.Greater(t, writeCount, int(0.8*2*float64(time.Second/writeDuration)))
 	})
 }
