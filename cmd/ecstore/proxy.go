@@ -83,16 +83,18 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	config.Store, config.ShedEarly, config.PaceRefusal, config.PaceListing = store, store.ShedEarly, store.PaceRefusal, store.PaceListing
 	config.Catalog, config.Registerer = p.control, p.metrics
 	server := s3.NewServer(config)
-	p.control.ReportReachability(p.name, cluster.FindUnreachable)
+	checkServing := func() error {
+		return cmp.Or(ctx.Err(), server.CheckReady(), cluster.CheckReady(ctx), p.control.CheckCatalog())
+	}
+	p.control.ReportReachability(p.name, cluster.FindUnreachable, checkServing)
+	checkIsolation := p.control.WatchIsolation(cluster.HasManySilentServers)
 	p.control.FollowServers(client)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
 	go s3.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
-	p.setAdminHandlers(func() error {
-		return cmp.Or(ctx.Err(), server.CheckReady(), cluster.CheckReady(ctx), p.control.CheckCatalog())
-	}, func() any { return struct{}{} })
+	p.setAdminHandlers(func() error { return cmp.Or(checkServing(), checkIsolation()) }, func() any { return struct{}{} })
 	select {
 	case err := <-served:
 		return err

@@ -50,5 +50,7 @@ func (d Database) WaitForProxies(ctx context.Context, prefix, subject string, ha
 type ReachabilityAnswer struct {
 	// RequestRevision is the revision of ReachabilityRequestKey before the pings.
 	RequestRevision int64 `json:"request_revision"`
+	// IsServing says that the proxy was ready, or only isolated. It needs format 4.
+	IsServing bool `json:"serving,omitempty"`
 	health.ProxyReport
 }

@@ -62,6 +62,19 @@ func (c *Cluster) FindUnreachable(ctx context.Context) (unreachable []protocol.N
 	return unreachable
 }
 
+// HasManySilentServers reports whether operations have lost contact with more servers than a partition can spare.
+func (c *Cluster) HasManySilentServers() bool {
+	v, count := c.getView(), 0
+	for _, id := range c.listHolders() {
+		if int(id) < len(v.nodes) {
+			if node := v.nodes[id].Load(); node != nil && node.IsSilent(rpc.LaneInteractive) {
+				count++
+			}
+		}
+	}
+	return count > protocol.MaxUnavailableSlots
+}
+
 // listHolders returns the nodes that hold a slot.
 func (c *Cluster) listHolders() (nodes []protocol.NodeID) {
 	for id, slotCount := range c.GetMap().CountSlots() {

@@ -277,6 +277,8 @@ Older files use [older terms](../README.md).
 ## CDN and load balancers
 
 - [HAProxy committed abandoned changes, and failed valid requests](haproxy-configuration.md)
+- [A proxy that reached only 9 servers stayed in the load balancer](isolated-proxy-stays-ready.md)
+- [Distant writers slowed down local ones](distant-writers-slow-others.md)
 - [A late body behind HAProxy undid a later write](late-body-behind-haproxy.md)
 - [nginx gave a late response a whole lifetime](nginx-caches-a-late-response.md)
 - [nginx served old versions and wrong headers](nginx-configuration.md)

@@ -6,6 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/protocol"
@@ -15,8 +16,8 @@ import (
 // reachabilityWatchDuration ends a watch that waits for a revision from before a restore.
 const reachabilityWatchDuration = time.Minute
 
-// ReportReachability answers the leader's requests with the result of findUnreachable, until Close.
-func (c *Client) ReportReachability(name string, findUnreachable func(context.Context) []protocol.NodeID) {
+// ReportReachability answers the requests of the leader and of WatchIsolation with the results of findUnreachable and checkReady, until Close.
+func (c *Client) ReportReachability(name string, findUnreachable func(context.Context) []protocol.NodeID, checkReady func() error) {
 	key, answeredRevision := control.ReachabilityAnswerPrefix+c.InstanceID, int64(-1)
 	answerRequest := func() {
 		_, revision, err := c.ReadValue(c.Lifetime, control.ReachabilityRequestKey, nil)
@@ -26,6 +27,7 @@ func (c *Client) ReportReachability(name string, findUnreachable func(context.Co
 		answer := control.ReachabilityAnswer{RequestRevision: revision, ProxyReport: health.ProxyReport{Name: name}}
 		if revision != 0 {
 			answer.Unreachable = findUnreachable(c.Lifetime)
+			answer.IsServing = c.GetMap().ClusterVersion >= format.Version4 && checkReady() == nil
 		}
 		if _, err := c.Commit(c.Lifetime, nil, clientv3.OpPut(key, control.EncodeJSON(answer))); err == nil {
 			answeredRevision = revision
