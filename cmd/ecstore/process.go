@@ -42,8 +42,9 @@ type process struct {
 	// faults is nil without --fault-file.
 	faults  *fault.Injector
 	control *client.Client
-	// beforeListen is nil except for a disk of a storage host.
+	// beforeListen and peerClients are nil except for a disk of a storage host.
 	beforeListen func()
+	peerClients  *peerClients
 
 	handlers atomic.Pointer[adminHandlers]
 }
@@ -211,15 +212,18 @@ func (p *process) watchControl(ctx context.Context) func(yield func() bool) {
 func (p *process) newRPCClient(ctx context.Context, config rpc.ClientConfig) *rpc.Client {
 	config.ClusterID, config.Name, config.Credentials, config.Faults = p.control.GetMap().ClusterID, p.name, p.credentials, p.faults
 	client := rpc.NewClient(config)
-	go func() {
-		for range p.watchControl(ctx) {
-			client.RaiseMinVersion(p.control.GetClusterVersion())
-			for node, incarnation := range p.control.GetIncarnations() {
-				client.ObserveIncarnation(uint32(node), incarnation)
-			}
-		}
-	}()
+	go p.followBoots(ctx, client)
 	return client
+}
+
+// followBoots passes the cluster version and the servers' boots to client until ctx ends.
+func (p *process) followBoots(ctx context.Context, client *rpc.Client) {
+	for range p.watchControl(ctx) {
+		client.RaiseMinVersion(p.control.GetClusterVersion())
+		for node, incarnation := range p.control.GetIncarnations() {
+			client.ObserveIncarnation(uint32(node), incarnation)
+		}
+	}
 }
 
 func isLoopback(address string) bool {

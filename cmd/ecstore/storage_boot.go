@@ -122,8 +122,11 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	s.metrics.MustRegister(server)
 	defer s.metrics.Unregister(server)
-	rpcClient := s.newRPCClient(ctx, rpc.ClientConfig{})
-	defer rpcClient.Close()
+	rpcClient, releaseClient, err := s.openPeerClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseClient()
 	service, err := repair.Start(ctx, repair.Config{Node: node, Server: server, Client: rpcClient, Control: s.control, Timing: protocol.DefaultTiming})
 	if err != nil {
 		return err

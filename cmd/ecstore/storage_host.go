@@ -27,18 +27,19 @@ const (
 	maxRestartDelay = time.Minute
 )
 
-// storageHost runs the storage servers of several disks, which share only the heap and the inbound connections.
+// storageHost runs the storage servers of several disks, which share only the heap and the connections.
 type storageHost struct {
 	// shared holds the flags and the credentials that all disks have in common.
 	shared    process
 	flags     storageFlags
 	disksFile string
 
-	transport *rpc.Host
-	running   map[clusterfile.Disk]runningDisk
-	diskCount atomic.Int64
-	barrier   startBarrier
-	tasks     sync.WaitGroup
+	transport   *rpc.Host
+	peerClients peerClients
+	running     map[clusterfile.Disk]runningDisk
+	diskCount   atomic.Int64
+	barrier     startBarrier
+	tasks       sync.WaitGroup
 }
 
 type runningDisk struct {
@@ -73,6 +74,7 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 	configureStorageRuntime(ctx)
 	h.transport = rpc.NewHost()
 	defer h.transport.Close()
+	defer h.peerClients.closeClients()
 	defer h.tasks.Wait()
 	for {
 		h.applyDisks(ctx, disks)
@@ -153,8 +155,8 @@ func (h *storageHost) serveDisk(ctx context.Context, disk clusterfile.Disk, logg
 	waitForOthers, withdraw := h.barrier.addDisk()
 	defer withdraw()
 	p := &process{
-		beforeListen: waitForOthers,
-		name:         disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
+		beforeListen: waitForOthers, peerClients: &h.peerClients,
+		name: disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
 		credentials: h.shared.credentials, controlEndpoints: h.shared.controlEndpoints, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
 	}
 	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error {
