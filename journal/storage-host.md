@@ -15,7 +15,7 @@ and GET p99 was 200 ms at the peak. Empty processes with the same messages were 
 | The hello lists the host's servers, and a dial remains the fallback | Chosen (0d2fb4a) |
 
 The channel is part of the call id, so frames keep their size. It names one boot, so a late frame never reaches the next one.
-Each disk keeps its own control client, admin port and outbound connections, which leaves nothing to share on a failure.
+Each disk at first kept its own control client, admin port and outbound connections, which left nothing to share on a failure. [The control client](#one-control-connection) is now shared in part.
 
 The disks share the goroutine that reads a connection, so no handler may wait for a disk. A queue per disk would enforce that, at a
 wake-up per message. `TestStalledDiskNeverBlocksTheConnection` checks it instead, for everything but reads, which rely on `RWF_NOWAIT`.
@@ -102,6 +102,21 @@ GET p99 was 33 ms by group and 60 without on 600 servers, and 42 by group on 1,0
 - The CPU time of a listing page is the difference to the 5 s before, in which the servers still used 10 cores after a load.
 - Two closed loops ran while three hosts still lagged, by mistake, and were repeated. By group it gave 738,000/s. The other ended in its preload of 32,768 writers, when a generator exited while its proxy was shedding PUTs.
 - Four of the seven small clusters were stopped before their check had ended, and are left out.
+
+## One control connection
+
+With a client for each disk, a host of ten disks had ten connections and ten watches, decoded every change ten times, and read the whole map ten times after each reconnection.
+At 10,000 disks those reads would be 28 GB.
+
+| Option | Result |
+|---|---|
+| One client that writes every disk's cache | Not built. A server must store a map before it uses it, so one stalled disk would hold the map back from all. |
+| Only a shared connection | Not built. It saves neither the decoding nor the reads. |
+| A mirror of etcd for the host, which each disk's client follows | Chosen. |
+
+The mirror has no cache and uploads nothing. A disk adopts the mirror's state if that covers its own map, incarnations and required version. Otherwise it loads the state itself, as it does at its start, and
+so uploads what a restored control plane lacks. The rules of restores thus keep their one implementation. Half of the servers in `TestRestoresKeepOneHistory` now follow a mirror.
+The saving follows from the counts and was not timed. Each disk still reads the map once at its start, and watches the lifecycle rules itself.
 
 ## Open
 

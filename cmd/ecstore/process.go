@@ -42,7 +42,8 @@ type process struct {
 	// faults is nil without --fault-file.
 	faults  *fault.Injector
 	control *client.Client
-	// beforeListen and peerClients are nil except for a disk of a storage host.
+	// controlHost, beforeListen and peerClients are nil except for a disk of a storage host.
+	controlHost  *client.Host
 	beforeListen func()
 	peerClients  *peerClients
 
@@ -78,8 +79,8 @@ func withDataPath(withCatalog bool, serve serveFunc) serveFunc {
 			return err
 		}
 		defer p.faults.Close()
-		access := control.Access{Endpoints: p.controlEndpoints, TLS: p.credentials.NewClientTLSConfig()}
-		if p.control, err = client.Connect(ctx, client.Options{Access: access, Directory: p.directory, WithCatalog: withCatalog, Name: p.name}); err != nil {
+		options := client.Options{Access: p.getControlAccess(), Host: p.controlHost, Directory: p.directory, WithCatalog: withCatalog, Name: p.name}
+		if p.control, err = client.Connect(ctx, options); err != nil {
 			return err
 		}
 		defer p.control.Close()
@@ -96,6 +97,10 @@ func withDataPath(withCatalog bool, serve serveFunc) serveFunc {
 		}
 		return err
 	}
+}
+
+func (p *process) getControlAccess() control.Access {
+	return control.Access{Endpoints: p.controlEndpoints, TLS: p.credentials.NewClientTLSConfig()}
 }
 
 func (p *process) addDataPathFlags(command *cobra.Command) {

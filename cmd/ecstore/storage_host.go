@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/heap"
+	"ecstore/internal/control/client"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/clusterfile"
 )
@@ -72,6 +73,10 @@ func (h *storageHost) serveDisks(ctx context.Context) error {
 	}
 	isHeapLimited := h.flags.configureHeap(len(disks))
 	configureStorageRuntime(ctx)
+	if h.shared.controlHost, err = client.ConnectHost(h.shared.getControlAccess()); err != nil {
+		return err
+	}
+	defer h.shared.controlHost.Close()
 	h.transport = rpc.NewHost()
 	defer h.transport.Close()
 	defer h.peerClients.closeClients()
@@ -157,7 +162,7 @@ func (h *storageHost) serveDisk(ctx context.Context, disk clusterfile.Disk, logg
 	p := &process{
 		beforeListen: waitForOthers, peerClients: &h.peerClients,
 		name: disk.Name, directory: disk.Directory, listenAddress: disk.Address, adminAddress: disk.AdminAddress, logger: logger,
-		credentials: h.shared.credentials, controlEndpoints: h.shared.controlEndpoints, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
+		credentials: h.shared.credentials, controlHost: h.shared.controlHost, faultFile: cmp.Or(disk.FaultFile, h.shared.faultFile),
 	}
 	return p.serveDirectory(ctx, withDataPath(false, func(ctx context.Context, p *process) error {
 		return h.flags.serveStorage(ctx, p, disk.FlashDirectory, h.transport, int(h.diskCount.Load()))

@@ -20,11 +20,20 @@ const (
 	MapFormatHeader = "ecstore-map-format"
 )
 
+type processMapKey struct{}
+
+// WithProcessMap returns a context whose requests use getMap instead of Access.GetMap, for servers that share a connection.
+func WithProcessMap(ctx context.Context, getMap func() *placement.Map) context.Context {
+	return context.WithValue(ctx, processMapKey{}, getMap)
+}
+
 // addIdentityHeaders is a grpc.UnaryClientInterceptor.
 func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	ctx = metadata.AppendToOutgoingContext(ctx, VersionHeader, strconv.Itoa(int(format.Latest)))
 	var m *placement.Map
-	if a.GetMap != nil {
+	if getMap, isSet := ctx.Value(processMapKey{}).(func() *placement.Map); isSet {
+		m = getMap()
+	} else if a.GetMap != nil {
 		m = a.GetMap()
 	}
 	if m != nil {

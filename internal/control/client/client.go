@@ -45,6 +45,8 @@ type Options struct {
 	WithCatalog bool
 	// Name is that of the process, which for a storage server is its name in the map.
 	Name string
+	// Host, if not nil, replaces Access. It excludes WithCatalog.
+	Host *Host
 }
 
 // Client is a replica of the cluster state that keeps working while the control plane is down.
@@ -52,6 +54,8 @@ type Options struct {
 type Client struct {
 	catalogdb.DB
 	Options Options
+	// isMirror marks the client of a Host, which has no cache and uploads nothing.
+	isMirror bool
 	// InstanceID names this run of a proxy in etcd keys.
 	InstanceID string
 	// Mismatches receives ErrClusterMismatch.
@@ -95,20 +99,26 @@ type Client struct {
 	goroutines sync.WaitGroup
 }
 
-// Connect returns once the client has a cluster map, from etcd or else from the cache file. With
-// neither, it waits until ctx ends.
-func Connect(ctx context.Context, options Options) (*Client, error) {
+func newClient(options Options) *Client {
 	c := &Client{
 		Options: options, InstanceID: rand.Text(), Mismatches: make(chan error, 1), FlushSemaphore: semaphore.NewWeighted(1),
 		ReadClocks: ReadSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
 		logChecks: make(chan struct{}, 1),
 	}
+	c.Lifetime, c.cancel = context.WithCancel(control.WithProcessMap(context.Background(), c.findMap))
+	return c
+}
+
+// Connect returns once the client has a cluster map, from etcd or else from the cache file. With
+// neither, it waits until ctx ends.
+func Connect(ctx context.Context, options Options) (_ *Client, err error) {
+	c := newClient(options)
 	options.GetMap, options.IsProxy = c.findMap, options.WithCatalog
-	var err error
-	if c.Database, err = control.Dial(options.Access); err != nil {
+	if options.Host != nil {
+		c.Database = options.Host.mirror.Database
+	} else if c.Database, err = control.Dial(options.Access); err != nil {
 		return nil, err
 	}
-	c.Lifetime, c.cancel = context.WithCancel(context.Background())
 	var fallback <-chan time.Time
 	cached, err := control.ReadSnapshot(c.GetCachePath())
 	if err == nil {
@@ -136,16 +146,26 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		defer unsubscribe()
 		c.maintainCache(changes)
 	})
-	c.goroutines.Go(c.followMembers)
+	if options.Host == nil {
+		c.goroutines.Go(c.followMembers)
+	}
 	if options.WithCatalog {
 		c.goroutines.Go(c.registerProxy)
 	}
 	return c, nil
 }
 
-// findMap is GetMap, or nil while Connect waits for the first map.
+// findOwnState returns the state that a load must reconcile with etcd. It is nil for a mirror, and before the first map.
+func (c *Client) findOwnState() *control.State {
+	if c.isMirror {
+		return nil
+	}
+	return c.State.Load()
+}
+
+// findMap returns the map of findOwnState, or nil.
 func (c *Client) findMap() *placement.Map {
-	if current := c.State.Load(); current != nil {
+	if current := c.findOwnState(); current != nil {
 		return current.ClusterMap
 	}
 	return nil
@@ -166,6 +186,9 @@ func (c *Client) WaitForMismatch(ctx context.Context) error {
 func (c *Client) Close() error {
 	c.cancel()
 	c.goroutines.Wait()
+	if c.Options.Host != nil {
+		return nil
+	}
 	return c.Etcd.Close()
 }
 
@@ -209,7 +232,7 @@ var errStateChanged = errors.New("the local state has changed concurrently")
 // ReplaceState publishes next if the state is still previous. A server first stores a map that gives one of its
 // partitions a new epoch, so that its cache is never older than its store, and a restore finds every epoch in use.
 func (c *Client) ReplaceState(previous, next *control.State) error {
-	if previous != nil && !c.Options.WithCatalog && hasNewEpoch(previous.ClusterMap, next.ClusterMap, c.Options.Name) {
+	if previous != nil && !c.Options.WithCatalog && !c.isMirror && hasNewEpoch(previous.ClusterMap, next.ClusterMap, c.Options.Name) {
 		c.CacheMutex.Lock()
 		defer c.CacheMutex.Unlock()
 		_ = c.writeCacheLocked(next)

@@ -38,12 +38,15 @@ func (c *Client) synchronize(mismatches chan<- error) {
 	if c.Options.WithCatalog {
 		delays.MaxInterval = control.MaxProxyRetryDelay
 	}
+	loadAndFollow := c.loadAndWatch
+	if c.Options.Host != nil {
+		loadAndFollow = c.loadAndFollowHost
+	}
 	for {
-		revision, err := c.LoadState()
-		if err == nil {
+		isLoaded, err := loadAndFollow()
+		if isLoaded {
 			delays.Reset()
 			hasLoaded = true
-			err = c.watchState(revision)
 		}
 		if errors.Is(err, control.ErrClusterMismatch) && !hasLoaded && len(mismatches) == 0 {
 			mismatches <- err
@@ -55,6 +58,14 @@ func (c *Client) synchronize(mismatches chan<- error) {
 			return
 		}
 	}
+}
+
+func (c *Client) loadAndWatch() (hasLoaded bool, _ error) {
+	revision, err := c.LoadState()
+	if err != nil {
+		return false, err
+	}
+	return true, c.watchState(revision)
 }
 
 func (c *Client) getWatchedPrefix() string {
@@ -90,7 +101,11 @@ func (c *Client) LoadState() (int64, error) {
 	if identity == nil {
 		return 0, control.ErrNotInitialized
 	}
-	previous := c.State.Load()
+	replaced := c.State.Load()
+	previous := replaced
+	if c.isMirror {
+		previous = nil
+	}
 	next.ClusterMap, err = c.ReconcileMap(*identity)
 	if errors.Is(err, control.ErrClusterMismatch) && next.Settings.MembershipPaused {
 		return 0, fmt.Errorf("the control plane was restored from the backup of another cluster: it has cluster_id=%q, expected %q", identity.ClusterID, c.GetMap().ClusterID)
@@ -121,7 +136,7 @@ func (c *Client) LoadState() (int64, error) {
 	}
 	next.UpdateLookahead(local)
 	defer control.Notify(c.logChecks)
-	return response.Header.Revision, c.ReplaceState(previous, next)
+	return response.Header.Revision, c.ReplaceState(replaced, next)
 }
 
 // getCatalogEnd returns the end of the range of catalog keys to load, which may be empty.
@@ -135,7 +150,7 @@ func (c *Client) getCatalogEnd() string {
 // ReconcileMap returns the map in etcd, after it has uploaded the changes that only the local one has, which pauses
 // membership. Those exist only if the control plane is restored or outdated, and then also at an equal version.
 func (c *Client) ReconcileMap(remote control.MapIdentity) (*placement.Map, error) {
-	current := c.State.Load()
+	current := c.findOwnState()
 	if current == nil {
 		return c.ReadMap(c.Lifetime)
 	}

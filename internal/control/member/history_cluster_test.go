@@ -44,12 +44,16 @@ type controlPlane struct {
 	t      *testing.T
 	member *testMember
 	access control.Access
+	// host is shared by the servers with usesHost, and outlasts the member's restarts.
+	host *client.Host
 }
 
 // restartableServer is the part of a storage server that the control plane uses.
 type restartableServer struct {
 	node      placement.Node
 	directory string
+	// usesHost is set for every second server, as for the disks of a storage host.
+	usesHost bool
 	// records outlasts a restart.
 	records sync.Map
 	// client is nil while the server is stopped.
@@ -90,6 +94,10 @@ func (c *restorableCluster) startControlPlane() *controlPlane {
 	access := control.Access{Endpoints: []string{options.Address}, TLS: controltest.Credentials.NewClientTLSConfig(), Credentials: controltest.Credentials}
 	p := &controlPlane{t: c.t, member: &testMember{options: options}, access: access}
 	p.start()
+	var err error
+	p.host, err = client.ConnectHost(access)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { p.host.Close() })
 	return p
 }
 
@@ -144,7 +152,7 @@ func (p *controlPlane) connect(options client.Options) (*client.Client, error) {
 func (c *restorableCluster) createServer() *restartableServer {
 	address := c.allocateAddress()
 	name := fmt.Sprint("storage-", c.nextPort)
-	return &restartableServer{node: placement.Node{Name: name, Address: address, AdminAddress: name + ".invalid:1", Rack: name}, directory: c.t.TempDir()}
+	return &restartableServer{node: placement.Node{Name: name, Address: address, AdminAddress: name + ".invalid:1", Rack: name}, directory: c.t.TempDir(), usesHost: c.nextPort%2 == 0}
 }
 
 // startServers leaves a server stopped if its map does not have it, as a real one waits for `node add`.
@@ -191,7 +199,11 @@ func (c *restorableCluster) getLog(clusterID string) *mirror.Log {
 }
 
 func (s *restartableServer) start(control *controlPlane) {
-	client, err := control.connect(client.Options{Directory: s.directory, Name: s.node.Name})
+	options := client.Options{Directory: s.directory, Name: s.node.Name}
+	if s.usesHost {
+		options.Host = control.host
+	}
+	client, err := control.connect(options)
 	if err != nil {
 		return
 	}
