@@ -64,7 +64,7 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 		}
 		receiver = r.permit.TrackCall(slot, node, r)
 	}
-	if err := e.batch.Send(node.Peer, lane, e, size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := e.batch.Send(node.Peer, lane, r.chooseEncoder(size), size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		if call, isTracked := receiver.(*PieceCall); isTracked {
 			call.Cancel()
 		}

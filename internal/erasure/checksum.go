@@ -26,7 +26,11 @@ func hashPart(seed uint64, partNumber uint32) uint32 {
 
 // computeChecksum returns the CRC32C of seed, part number, stripe number, index and chunk.
 func (s *Stripe) computeChecksum(index protocol.Slot, chunk []byte) uint32 {
-	return crc32.Update(^hashInteger(s.identityState, uint64(index), 1), castagnoli, chunk)
+	return crc32.Update(s.getIdentityChecksum(index), castagnoli, chunk)
+}
+
+func (s *Stripe) getIdentityChecksum(index protocol.Slot) uint32 {
+	return ^hashInteger(s.identityState, uint64(index), 1)
 }
 
 func (s *Stripe) writeChecksum(index protocol.Slot, stored []byte) {
@@ -36,8 +40,7 @@ func (s *Stripe) writeChecksum(index protocol.Slot, stored []byte) {
 // VerifyChunk reports whether stored is exactly this stripe's chunk of fragment index, followed by
 // its checksum.
 func (s *Stripe) VerifyChunk(index protocol.Slot, stored []byte) bool {
-	return len(stored) == s.GetStoredLength() &&
-		binary.LittleEndian.Uint32(stored[s.ChunkLength:]) == s.computeChecksum(index, stored[:s.ChunkLength])
+	return len(stored) == s.GetStoredLength() && s.getStoredChecksum(stored) == s.computeChecksum(index, stored[:s.ChunkLength])
 }
 
 // VerifyFragment reports whether fragment is the whole, intact fragment index.
@@ -47,16 +50,8 @@ func (l *Layout) VerifyFragment(index protocol.Slot, fragment []byte) bool {
 
 // VerifyRange reports whether every whole chunk in data, the bytes of fragment index from offset on, is intact.
 func (l *Layout) VerifyRange(index protocol.Slot, offset int64, data []byte) bool {
-	for stripe, exists := l.FindStripeInFragment(offset); exists; stripe, exists = l.GetNextStripe(stripe) {
-		start := int(stripe.FragmentOffset - offset)
-		if start+stripe.GetStoredLength() > len(data) {
-			break
-		}
-		if start >= 0 && !stripe.VerifyChunk(index, data[start:][:stripe.GetStoredLength()]) {
-			return false
-		}
-	}
-	return true
+	_, isIntact := l.ChecksumRange(index, offset, data)
+	return isIntact
 }
 
 // CombineChecksums returns the CRC64NVME of the concatenation of two byte strings, given the

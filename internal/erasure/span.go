@@ -95,6 +95,8 @@ type DataChunk struct {
 	StripeIndex int
 	// The chunk has Length bytes from Offset on, which counts from Span.ObjectOffset. PaddingLength zeros follow.
 	Offset, Length, PaddingLength int
+	// EndsRun says that the chunk is the last that its fragment has of its block.
+	EndsRun bool
 }
 
 // DataChunks yields the data chunks of a span of whole blocks, in the order of their bytes in the object.
@@ -108,7 +110,7 @@ func (s *Span) DataChunks() iter.Seq[DataChunk] {
 			}
 			chunkLength := min(s.RunLength-stripeIndex*MaxChunkLength, MaxChunkLength)
 			length := min(chunkLength, s.Length-offset)
-			if !yield(DataChunk{protocol.Slot(index), stripeIndex, offset, length, chunkLength - length}) {
+			if !yield(DataChunk{protocol.Slot(index), stripeIndex, offset, length, chunkLength - length, !s.first.hasBlocks || stripeIndex == s.StripeCount-1}) {
 				return
 			}
 			offset += length
@@ -140,20 +142,21 @@ func (s *Span) EncodeRuns(storedRuns *Chunks) {
 	}
 }
 
-// CopyVerifiedRun reports whether storedRun is exactly the run of fragment index with its checksums. If so, it has copied the
-// chunks to run. Otherwise the content of run is undefined.
-func (s *Span) CopyVerifiedRun(run []byte, index protocol.Slot, storedRun []byte) bool {
-	if len(storedRun) != s.GetStoredLength() {
-		return false
+// VerifyRun reports whether storedRun is exactly the run of fragment index with its checksums.
+func (s *Span) VerifyRun(index protocol.Slot, storedRun []byte) bool {
+	isIntact := len(storedRun) == s.GetStoredLength()
+	for stripeIndex := 0; stripeIndex < s.StripeCount && isIntact; stripeIndex++ {
+		stripe := s.GetStripe(stripeIndex)
+		isIntact = stripe.VerifyChunk(index, GetStoredChunk(storedRun, stripeIndex))
 	}
+	return isIntact
+}
+
+// CopyRun fills run with the chunks of storedRun, without their checksums.
+func (s *Span) CopyRun(run, storedRun []byte) {
 	for stripeIndex := range s.StripeCount {
-		stripe, stored := s.GetStripe(stripeIndex), GetStoredChunk(storedRun, stripeIndex)
-		if !stripe.VerifyChunk(index, stored) {
-			return false
-		}
-		copy(GetChunk(run, stripeIndex), stored)
+		copy(GetChunk(run, stripeIndex), GetStoredChunk(storedRun, stripeIndex))
 	}
-	return true
 }
 
 // DecodeRuns computes the runs with an index in targets from the verified ones in present. No run has checksums.

@@ -3,11 +3,13 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
 )
 
 // A span whose known sources have failed broadcasts its windows up to maxBroadcastCount times before it
@@ -34,7 +36,8 @@ type SpanFetch struct {
 	fetcher         *Fetcher
 	started         time.Time
 
-	// memory has the needed runs in the order of their indexes. Each other element of runs is nil, or a buffer of its own.
+	// memory has the needed runs in the order of their indexes. Each other element of runs is nil, or a buffer of its own. All are
+	// allocated at their first use, when the pool's latest buffer is still in the processor's cache.
 	memory []byte
 	runs   erasure.Chunks
 	// lacksMemory says that the last call of requestRuns has stopped at ReserveDecoding.
@@ -56,12 +59,7 @@ type SpanFetch struct {
 
 // NewSpan prepares to fetch the runs with the indexes in needed. Start and Release must follow.
 func (f *Fetcher) NewSpan(span erasure.Span, needed protocol.SlotSet) *SpanFetch {
-	s := &SpanFetch{Span: span, fetcher: f, needed: needed, memory: buffer.Get(needed.Count() * span.RunLength)}
-	rest := s.memory
-	for index := range needed.All() {
-		s.runs[index], rest = rest[:span.RunLength], rest[span.RunLength:]
-	}
-	return s
+	return &SpanFetch{Span: span, fetcher: f, needed: needed}
 }
 
 // StartStripe begins to fetch the chunks of one stripe with the indexes in needed. Release must follow.
@@ -71,8 +69,8 @@ func (f *Fetcher) StartStripe(stripe erasure.Stripe, needed protocol.SlotSet) *S
 	return s
 }
 
-// GetRun returns the memory of a needed run, which has no checksums.
-func (s *SpanFetch) GetRun(index protocol.Slot) []byte { return s.runs[index] }
+// GetRun returns the memory of a needed run, which has no checksums. It must not be called between Start and the end of Wait.
+func (s *SpanFetch) GetRun(index protocol.Slot) []byte { return s.allocateRun(index) }
 
 // AddRun precedes Start. It says that the caller has filled GetRun with chunks that were verified earlier.
 func (s *SpanFetch) AddRun(index protocol.Slot) { s.verified.Add(index) }
@@ -179,6 +177,23 @@ func (s *SpanFetch) broadcastWindows() {
 
 // Receive implements rpc.Receiver.
 func (s *SpanFetch) Receive(token uint32, payload []byte, err error) {
+	s.receiveWindow(token, payload, err, s.Span.VerifyRun)
+}
+
+// ReceiveWithChecksum implements rpc.ChecksumReceiver. The payload has the checksum that the stored ones imply only if its chunks are intact.
+func (s *SpanFetch) ReceiveWithChecksum(token uint32, payload []byte, checksum rpc.PayloadChecksum) {
+	s.receiveWindow(token, payload, nil, func(index protocol.Slot, stored []byte) bool {
+		prefixChecksum := crc32.Checksum(payload[:len(payload)-len(stored)], castagnoli)
+		return len(stored) == s.Span.GetStoredLength() && checksum.Equals(s.Span.DeriveChecksum(prefixChecksum, index, stored))
+	})
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// runVerifier reports whether stored is the run of fragment index.
+type runVerifier func(index protocol.Slot, stored []byte) bool
+
+func (s *SpanFetch) receiveWindow(token uint32, payload []byte, err error, verifyRun runVerifier) {
 	f, call := s.fetcher, unpackWindowCall(token)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -203,7 +218,7 @@ func (s *SpanFetch) Receive(token uint32, payload []byte, err error) {
 		// The other copy can still fail its checksum.
 		windows.requested.Remove(call.index)
 	case !s.sealed && !s.verified.Contains(call.index):
-		isStored = s.copyRun(call, reply.Data)
+		isStored = s.copyRun(call, reply.Data, verifyRun)
 	}
 	windows.pending.Remove(call.index)
 	if windows.pending == 0 {
@@ -215,12 +230,15 @@ func (s *SpanFetch) Receive(token uint32, payload []byte, err error) {
 }
 
 // copyRun releases the mutex while it verifies and copies stored.
-func (s *SpanFetch) copyRun(call windowCall, stored []byte) (isIntact bool) {
+func (s *SpanFetch) copyRun(call windowCall, stored []byte, verifyRun runVerifier) (isIntact bool) {
 	f := s.fetcher
 	s.copying.Add(call.index)
 	run := s.allocateRun(call.index)
 	f.mutex.Unlock()
-	isIntact = s.Span.CopyVerifiedRun(run, call.index, stored)
+	isIntact = verifyRun(call.index, stored)
+	if isIntact {
+		s.Span.CopyRun(run, stored)
+	}
 	f.mutex.Lock()
 	s.copying.Remove(call.index)
 	if isIntact {
@@ -233,15 +251,24 @@ func (s *SpanFetch) copyRun(call windowCall, stored []byte) (isIntact bool) {
 }
 
 func (s *SpanFetch) allocateRun(index protocol.Slot) []byte {
-	if s.runs[index] == nil {
-		s.runs[index] = buffer.Get(s.Span.RunLength)
+	switch length := s.Span.RunLength; {
+	case s.runs[index] != nil:
+	case s.needed.Contains(index):
+		s.memory = buffer.Get(s.needed.Count() * length)
+		rest := s.memory
+		for neededIndex := range s.needed.All() {
+			s.runs[neededIndex], rest = rest[:length], rest[length:]
+		}
+	default:
+		s.runs[index] = buffer.Get(length)
 	}
 	return s.runs[index]
 }
 
 // acceptInline takes a whole fragment of one stripe.
 func (s *SpanFetch) acceptInline(slot protocol.Slot, fragment *protocol.FragmentData) {
-	if !s.sealed && !(s.verified | s.copying).Contains(fragment.Index) && s.Span.CopyVerifiedRun(s.allocateRun(fragment.Index), fragment.Index, fragment.Data) {
+	if !s.sealed && !(s.verified | s.copying).Contains(fragment.Index) && s.Span.VerifyRun(fragment.Index, fragment.Data) {
+		s.Span.CopyRun(s.allocateRun(fragment.Index), fragment.Data)
 		s.verified.Add(fragment.Index)
 		s.verifiedSlots.Add(slot)
 	}
@@ -253,6 +280,7 @@ func (s *SpanFetch) acceptInline(slot protocol.Slot, fragment *protocol.Fragment
 // GetData follows Wait. It returns the needed runs in the order of their indexes, which are valid until Release.
 func (s *SpanFetch) GetData() ([]byte, error) {
 	if s.needed&^s.verified != 0 {
+		s.allocateRun(s.needed.GetLowest())
 		return s.memory, s.Span.DecodeRuns(&s.runs, s.needed, s.verified)
 	}
 	return s.memory, nil

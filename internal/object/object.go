@@ -124,6 +124,8 @@ type PutRequest struct {
 	Tags    string
 	// DateHeaders, if not nil, returns Headers with the version's Modification. It must not block.
 	DateHeaders func(headers string, modification Modification) string
+	// Digest, if not nil, is a hash to which Put writes the body before Finish, possibly on another goroutine.
+	Digest io.Writer
 	// Finish is called once, after Size bytes were read and before anything becomes visible,
 	// with their CRC64NVME. It returns Info.Attributes; an error cancels the write.
 	Finish func(checksum uint64) (attributes string, err error)

@@ -89,6 +89,7 @@ func (p *Proxy) writeVersion(
 		}
 	}()
 	call.encoder.Open(budget.GetAccount(request.Key, p.chooseWritePriority(request.Key)), erasure.NewLayout(marker), body)
+	call.encoder.SetDigest(request.Digest)
 	call.encoder.WaitsForSlowSlots = completeOptions != nil
 	options.DateHeaders = request.DateHeaders
 	options.Values[protocol.RegisterHeaders], options.Values[protocol.RegisterTags] = request.Headers, request.Tags
@@ -186,6 +187,7 @@ func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options
 	if err != nil || call.isAccepted {
 		return pieceNodes, err
 	}
+	encoder.AwaitDigest()
 	options.Marker.Checksum = encoder.Checksum
 	options.Marker.Attributes, err = request.Finish(encoder.Checksum)
 	call.isAccepted = err == nil

@@ -66,11 +66,16 @@ func TestUploadOutlastsTheFailureOfFourServers(t *testing.T) {
 	} {
 		virtualtime.Run(t, name, func(t *testing.T) {
 			p, cluster := newSmallProxy(t, t.TempDir())
+			if c.faults[0].count > 1 { // These cases have the memory for whole blocks.
+				p = newCachingProxy(cluster, 0)
+			}
 			finishCount := 0
+			var digested bytes.Buffer
 			info, err := p.Put(object.PutRequest{
-				Key: key, Body: newFaultingReader(cluster, key, body, c.faults...), Size: int64(len(body)), Condition: c.condition,
+				Key: key, Body: newFaultingReader(cluster, key, body, c.faults...), Size: int64(len(body)), Condition: c.condition, Digest: &digested,
 				Finish: func(uint64) (string, error) {
 					finishCount++
+					assert.True(t, bytes.Equal(body, digested.Bytes()), "digested_length=%d", digested.Len())
 					return "attributes", nil
 				},
 			})

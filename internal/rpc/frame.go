@@ -79,9 +79,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // frame is a decoded message. payload aliases the read buffer.
 type frame struct {
-	kind    frameKind
-	callID  uint64
-	payload []byte
+	kind frameKind
+	// ownChecksum is the checksum of a frame of at least minAttachSize bytes that is a group of its own, and otherwise 0.
+	ownChecksum uint32
+	callID      uint64
+	payload     []byte
 }
 
 // pendingFrame is an encoded payload after an unwritten header.
@@ -89,6 +91,8 @@ type pendingFrame struct {
 	data []byte
 	// payloadChecksum is valid from minAttachSize bytes of data on.
 	payloadChecksum uint32
+	// With an attachment, data ends with its prefix, and payloadChecksum is always valid.
+	attachment *Attachment
 }
 
 // appendDraft appends an unwritten header and the payload of encoder, which may be nil.
@@ -130,12 +134,19 @@ func encodeDraft(encoder Encoder, capacity int) (pendingFrame, error) {
 
 // writeHeader writes all fields of frameData but the checksum.
 func writeHeader(frameData []byte, kind frameKind, callID uint64) {
-	binary.LittleEndian.PutUint32(frameData[sizeOffset:], uint32(len(frameData)-headerSize)|uint32(kind)<<24)
-	binary.LittleEndian.PutUint64(frameData[callIDOffset:], callID)
+	writeSizedHeader(frameData, kind, callID, len(frameData)-headerSize)
+}
+
+func writeSizedHeader(header []byte, kind frameKind, callID uint64, payloadSize int) {
+	binary.LittleEndian.PutUint32(header[sizeOffset:], uint32(payloadSize)|uint32(kind)<<24)
+	binary.LittleEndian.PutUint64(header[callIDOffset:], callID)
 }
 
 // finishFrame returns the complete frame, as a group of its own.
 func (d pendingFrame) finishFrame(kind frameKind, callID uint64) []byte {
+	if d.attachment != nil {
+		return d.flattenFrame(kind, callID)
+	}
 	writeHeader(d.data, kind, callID)
 	if len(d.data) < minAttachSize {
 		finishGroup(d.data, 0)

@@ -57,6 +57,8 @@ type link struct {
 	flusher *flusher
 	// queue holds the full chunks, which precede tail.
 	queue [][]byte
+	// borrowedBatch and borrowedQueue list the data of the attachments in batch and queue.
+	borrowedBatch, borrowedQueue []borrowedChunk
 
 	// mutex protects all fields from batch on.
 	mutex sync.Mutex
@@ -104,6 +106,9 @@ func (l *link) attachSocketLocked(socket *socket, flushers *flusherPool) {
 
 // encodeDraft takes an expectedSize of 0 as unknown.
 func (l *link) encodeDraft(encoder Encoder, expectedSize int) (pendingFrame, error) {
+	if a, isAttachment := encoder.(*Attachment); isAttachment && len(a.Data) >= MinAttachmentSize && a.getSize() <= MaxMessageSize {
+		return a.encodeDraft(), nil
+	}
 	if expectedSize > 0 {
 		return encodeDraft(encoder, headerSize+expectedSize)
 	}
@@ -120,6 +125,10 @@ func isAttachable(data []byte) bool { return len(data) >= minAttachSize && 4*len
 
 // enqueueLocked queues draft as a frame, and takes ownership of it.
 func (l *link) enqueueLocked(draft pendingFrame, kind frameKind, callID uint64) {
+	if draft.attachment != nil {
+		l.enqueueAttachmentLocked(draft, kind, callID)
+		return
+	}
 	if isAttachable(draft.data) {
 		l.attachChunkLocked(draft.finishFrame(kind, callID))
 		return
@@ -183,7 +192,9 @@ func (l *link) sealTailLocked() {
 
 func (l *link) hasFramesLocked() bool { return l.frameCount > 0 }
 
-func (l *link) discardFramesLocked() { l.queue, l.tail, l.frameCount = nil, nil, 0 }
+func (l *link) discardFramesLocked() {
+	l.queue, l.borrowedQueue, l.tail, l.frameCount = nil, nil, nil, 0
+}
 
 // scheduleFlushAndUnlock arranges for the queue to be written soon.
 func (l *link) scheduleFlushAndUnlock() {
@@ -271,6 +282,7 @@ func (l *link) takeBatchLocked() bool {
 	l.isWriting, l.dueTime = true, 0
 	l.sealTailLocked()
 	l.batch, l.queue = l.queue, l.batch[:0]
+	l.borrowedBatch, l.borrowedQueue = l.borrowedQueue, nil
 	l.batchIndex, l.batchSize, l.frameCount = 0, l.queuedSize.Load(), 0
 	return true
 }
@@ -287,7 +299,7 @@ func (l *link) finishBatch() bool {
 }
 
 func (l *link) encryptBatch() (ok bool) {
-	err := l.socket.encryptChunks(l.batch)
+	err := l.socket.encryptChunks(l.batch, l.releaseChunk)
 	if err != nil {
 		l.closeLink(wrapConnectionError(err))
 	}
@@ -307,7 +319,7 @@ func (l *link) writeBatch(timeout time.Duration) (isComplete bool) {
 		l.batchOffset += count
 		for l.batchIndex < len(l.batch) && l.batchOffset >= len(l.batch[l.batchIndex]) {
 			l.batchOffset -= len(l.batch[l.batchIndex])
-			buffer.Put(l.batch[l.batchIndex])
+			l.releaseChunk(l.batch[l.batchIndex])
 			l.batch[l.batchIndex] = nil
 			l.batchIndex++
 		}

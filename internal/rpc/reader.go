@@ -30,7 +30,8 @@ type frameReader struct {
 // next call of fillBuffer. ok is false if no complete frame is buffered.
 func (r *frameReader) takeFrame(next *frame) (ok bool, err error) {
 	data := r.data[r.offset:]
-	if r.verifiedSize == 0 {
+	startsGroup := r.verifiedSize == 0
+	if startsGroup {
 		r.nextGroupSize, err = verifyGroup(data)
 		if err != nil || r.nextGroupSize > len(data) {
 			return false, err
@@ -43,6 +44,10 @@ func (r *frameReader) takeFrame(next *frame) (ok bool, err error) {
 	size := getFrameSize(data)
 	r.offset, r.verifiedSize = r.offset+size, r.verifiedSize-size
 	next.kind, next.callID, next.payload = getFrameKind(data), binary.LittleEndian.Uint64(data[callIDOffset:]), data[headerSize:size:size]
+	next.ownChecksum = 0
+	if size >= minAttachSize && startsGroup && r.verifiedSize == 0 {
+		next.ownChecksum = binary.LittleEndian.Uint32(data[checksumOffset:])
+	}
 	return true, nil
 }
 

@@ -97,8 +97,8 @@ func (s *socket) readRecords(destination []byte) (total int, err error) {
 	return 0, err
 }
 
-// encryptChunks replaces each pooled chunk with its TLS records, if TLS is in use.
-func (s *socket) encryptChunks(chunks [][]byte) error {
+// encryptChunks replaces each chunk with its TLS records and passes it to release, if TLS is in use.
+func (s *socket) encryptChunks(chunks [][]byte, release func(chunk []byte)) error {
 	if s.tls == nil {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (s *socket) encryptChunks(chunks [][]byte) error {
 			return err
 		}
 		chunks[index] = s.bridge.takeRecords()
-		buffer.Put(chunk)
+		release(chunk)
 	}
 	return nil
 }

@@ -2,20 +2,22 @@ package storage
 
 import (
 	"fmt"
+	"hash/crc32"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/storage/engine/diskio"
 )
 
-// windowRead is one wire.StreamWindow in progress. It holds a reference to stream until finish.
+// windowRead is one wire.StreamWindow in progress. It holds a reference to stream until sendReply.
 type windowRead struct {
 	server *Server
 	call   rpc.Call
 	window wire.StreamWindow
 	stream *stream
 	reader *openFragment
-	status protocol.Status
 }
 
 func (s *Server) handleStreamWindow(call rpc.Call, payload []byte) error {
@@ -48,37 +50,51 @@ func (s *Server) handleStreamClose(payload []byte) error {
 }
 
 // run implements task.
-func (w *windowRead) run() { w.finish(protocol.StatusOK) }
+func (w *windowRead) run() {
+	data := buffer.WrapShared(buffer.Get(w.window.Length))
+	defer data.Release()
+	checksum, err := w.readData(data.GetBytes())
+	if err != nil {
+		w.finish(w.server.classifyError("", err))
+		return
+	}
+	w.sendReply(&rpc.Attachment{Prefix: streamDataPrefix, Data: data.GetBytes(), Owner: data, Checksum: checksum}, protocol.StatusOK)
+}
+
+// streamDataPrefix precedes the bytes of a window.
+var streamDataPrefix = wire.AppendStreamData(nil, wire.StreamData{})
+
+// readData fills data with the window, and returns its CRC32C.
+func (w *windowRead) readData(data []byte) (checksum uint32, _ error) {
+	w.call.GetFaults().WaitForDiskRead()
+	if length, err := w.reader.ReadAt(data, w.window.Offset); length < len(data) {
+		return 0, fmt.Errorf("window offset=%d length=%d of fragment_size=%d: %w", w.window.Offset, len(data), w.reader.Size(), err)
+	}
+	if w.reader.layout == nil {
+		return crc32.Checksum(data, diskio.Castagnoli), nil
+	}
+	// The receiver verifies too, and uses the intact chunks.
+	checksum, isIntact := w.reader.layout.ChecksumRange(w.window.Index, w.window.Offset, data)
+	if !isIntact {
+		w.reportCorruption()
+	}
+	return checksum, nil
+}
 
 // shed implements task.
 func (w *windowRead) shed() { w.finish(protocol.StatusOverloaded) }
 
+// finish answers without bytes.
 func (w *windowRead) finish(status protocol.Status) {
-	w.status = status
-	w.call.Reply(w)
-	w.server.metrics.countRequest(w.call.Lane(), classWindow, w.status)
+	w.sendReply(rpc.Bytes(wire.AppendStreamData(nil, wire.StreamData{Status: status})), status)
+}
+
+func (w *windowRead) sendReply(reply rpc.Encoder, status protocol.Status) {
+	w.call.Reply(reply)
+	w.server.metrics.countRequest(w.call.Lane(), classWindow, status)
 	if w.stream != nil {
 		w.server.streams.releaseStream(w.stream)
 	}
-}
-
-// AppendTo implements rpc.Encoder. It reads the window directly into the transport's frame.
-func (w *windowRead) AppendTo(destination []byte) []byte {
-	if w.status == protocol.StatusOK && w.window.Length > 0 {
-		frame := wire.AppendStreamData(reserveCapacity(destination, wire.StreamDataOverhead+w.window.Length), wire.StreamData{})
-		data := frame[len(frame) : len(frame)+w.window.Length]
-		w.call.GetFaults().WaitForDiskRead()
-		length, err := w.reader.ReadAt(data, w.window.Offset)
-		if length == len(data) {
-			// The receiver verifies too, and uses the intact chunks.
-			if layout := w.reader.layout; layout != nil && !layout.VerifyRange(w.window.Index, w.window.Offset, data) {
-				w.reportCorruption()
-			}
-			return frame[:len(frame)+length]
-		}
-		w.status = w.server.classifyError("", fmt.Errorf("window offset=%d length=%d of fragment_size=%d: %w", w.window.Offset, len(data), w.reader.Size(), err))
-	}
-	return wire.AppendStreamData(destination, wire.StreamData{Status: w.status})
 }
 
 func (w *windowRead) reportCorruption() {

@@ -18,6 +18,9 @@ const (
 	classesPerDoubling = 4
 	classCount         = (maxSizeLog2-minSizeLog2)*classesPerDoubling + 1
 
+	// The classes from minPaddedSize on, except the largest, have paddingSize more. A long payload of 2^n bytes then fits with its header.
+	minPaddedSize, paddingSize = 256 << 10, 8 << 10
+
 	// MinSize is the capacity of the smallest size class.
 	MinSize = 1 << minSizeLog2
 	// MaxSize is the capacity of the largest size class. Larger slices are not pooled.
@@ -70,9 +73,17 @@ func Grow(data []byte, extraSize int) []byte {
 func getFloorClass(size int) int {
 	exponent := bits.Len(uint(size)) - 1
 	step := size >> (exponent - 2) % classesPerDoubling
-	return (exponent-minSizeLog2)*classesPerDoubling + step
+	class := (exponent-minSizeLog2)*classesPerDoubling + step
+	if size >= minPaddedSize && size < getClassSize(class) {
+		class--
+	}
+	return class
 }
 
 func getClassSize(class int) int {
-	return (classesPerDoubling + class%classesPerDoubling) << (class/classesPerDoubling + minSizeLog2 - 2)
+	size := (classesPerDoubling + class%classesPerDoubling) << (class/classesPerDoubling + minSizeLog2 - 2)
+	if size >= minPaddedSize && size < MaxSize {
+		size += paddingSize
+	}
+	return size
 }

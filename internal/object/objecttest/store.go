@@ -128,6 +128,9 @@ func (s *Store) Put(request object.PutRequest) (object.Info, error) {
 	if _, err := io.ReadFull(request.Body, data); err != nil {
 		return object.Info{}, fmt.Errorf("read body: %w", err)
 	}
+	if request.Digest != nil {
+		_, _ = request.Digest.Write(data) // A hash never fails.
+	}
 	return s.commitRecord(request, data)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"hash"
 	"io"
 	"net/http"
 	"os"
@@ -30,18 +31,14 @@ type payload struct {
 	readSize int64
 
 	// A hash is nil if nothing needs it. The store computes CRC64NVME, so that has no hash here.
-	md5Hash, sha256Hash, checksumHash digester
+	md5Hash, sha256Hash, checksumHash hash.Hash
 	algorithm                         checksum.Algorithm
 
 	expectedMD5, expectedChecksum checksum.Value
 	expectedSHA256                string
 	hasTrailer                    bool
-}
-
-// digester is the part of hash.Hash that a checksum.BackgroundHash has too.
-type digester interface {
-	io.Writer
-	Sum(prefix []byte) []byte
+	// delegatesMD5 says that the reader of the payload writes to md5Hash.
+	delegatesMD5 bool
 }
 
 // openPayload validates the headers that describe the body, and reads nothing.
@@ -153,7 +150,11 @@ func (p *payload) setAlgorithm(algorithm checksum.Algorithm) {
 func (p *payload) Read(destination []byte) (int, error) {
 	count, err := p.source.Read(destination)
 	p.readSize += int64(count)
-	for _, digest := range [...]digester{p.md5Hash, p.sha256Hash, p.checksumHash} {
+	digests := [...]hash.Hash{p.md5Hash, p.sha256Hash, p.checksumHash}
+	if p.delegatesMD5 {
+		digests[0] = nil
+	}
+	for _, digest := range digests {
 		if digest != nil {
 			digest.Write(destination[:count])
 		}

@@ -13,9 +13,9 @@ import (
 const (
 	// maxPutSize bounds one PutObject, UploadPart or copy.
 	maxPutSize = 5 << 30
-	// minBackgroundHashSize is the size from which MD5, the slowest step of an upload, runs
+	// minDelegatedHashSize is the size from which the store computes the MD5, the slowest step of an upload,
 	// concurrently with the other steps.
-	minBackgroundHashSize = 1 << 20
+	minDelegatedHashSize = 640 << 10
 )
 
 func (s *Server) putObject(r *request) error {
@@ -81,12 +81,9 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		return object.Info{}, s3err.EntityTooLarge.Errorf("size %d exceeds the limit of %d bytes; use a multipart upload",
 			body.size, int64(maxPutSize))
 	}
-	if body.size < minBackgroundHashSize {
-		body.md5Hash = md5.New()
-	} else {
-		background := checksum.StartBackgroundHash(md5.New())
-		defer background.Close()
-		body.md5Hash = background
+	body.md5Hash, body.delegatesMD5 = md5.New(), body.size >= minDelegatedHashSize
+	if body.delegatesMD5 {
+		put.Digest = body.md5Hash
 	}
 	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r, r.condition, confirmedBody{body, r}, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {

@@ -75,6 +75,8 @@ func TestEncoderMatchesTheFormatWithAnyPiecesAndMemory(t *testing.T) {
 		var encoder Encoder
 		var actual erasure.Chunks
 		encoder.Open(account, erasure.NewLayout(expected.marker), bytes.NewReader(expected.data))
+		var digested bytes.Buffer
+		encoder.SetDigest(&digested)
 		for encoder.HasMore() {
 			encoder.maxPieceStripes = 1 + random.IntN(2*erasure.MaxBlockStripes)
 			const pinnedSize = 1 << 30
@@ -89,6 +91,8 @@ func TestEncoderMatchesTheFormatWithAnyPiecesAndMemory(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected.marker.Checksum, encoder.Checksum, "seed=%d", seed)
+		encoder.AwaitDigest()
+		require.True(t, bytes.Equal(expected.data, digested.Bytes()), "seed=%d", seed)
 		encoder.Close()
 		for index := range actual {
 			require.True(t, bytes.Equal(expected.fragments[index], actual[index]), "seed=%d index=%d", seed, index)

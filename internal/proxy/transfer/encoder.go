@@ -10,6 +10,8 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
 )
 
 // Encoder turns a body into consecutive pieces of its 14 fragments. It is the coordinator.Attacher
@@ -32,6 +34,8 @@ type Encoder struct {
 	maxPieceStripes int
 	// more says that another piece follows, and endsWithEmptyPiece that an empty one follows those with the body.
 	more, endsWithEmptyPiece bool
+	// drainsPieces makes the empty piece wait for the acknowledgements of all others.
+	drainsPieces bool
 
 	// Checksum is the CRC64NVME of the bytes read so far.
 	Checksum uint64
@@ -44,15 +48,30 @@ type Encoder struct {
 	// rewoundBodies holds the readers that Rewind has prepended to body.
 	rewoundBodies []*io.PipeReader
 
+	digest digester
+
 	spool *spool
-	// memory begins with the 14 stored runs of blocks or, if that isSpooled, of the piece. A body of one stripe is in the rest, which is inline.
-	memory, inline []byte
+	// reservedSize is the memory for the stored runs of inMemory, which is blocks or, if that isSpooled, the piece.
+	reservedSize int
+	inMemory     erasure.Span
+	// runs has a buffer for each of them, which is allocated at its first use and never changed once the transport or digest shares it.
+	runs [protocol.SlotCount]*buffer.Shared
+	// For a body of one stripe, inlineMemory replaces runs. It has the 14 fragments, and then the body, which is inline.
+	inlineMemory, inline []byte
+	// encodedEnd is the index in blocks of the first stripe that has no parity yet.
+	encodedEnd int
 }
 
 // Open prepares e for a body with the given layout. Close must follow.
 func (e *Encoder) Open(account Account, layout erasure.Layout, body io.Reader) {
 	*e = Encoder{account: account, body: body, layout: layout, more: true, maxPieceStripes: maxShortStripes}
 }
+
+// SetDigest precedes the first piece. hash gets each byte of the body once, and has them all after AwaitDigest.
+func (e *Encoder) SetDigest(hash io.Writer) { e.digest.hash = hash }
+
+// AwaitDigest returns once the hash has the bytes that were read.
+func (e *Encoder) AwaitDigest() { e.digest.awaitQueue() }
 
 // Close frees the buffers.
 func (e *Encoder) Close() {
@@ -87,7 +106,7 @@ func (e *Encoder) GetLastStripe() []byte { return e.inline }
 // RepeatPiece returns e to the start of a body that was one piece. With endsWithEmptyPiece, all its bytes are in leading pieces,
 // which have no deadline while the servers make progress.
 func (e *Encoder) RepeatPiece(endsWithEmptyPiece bool) {
-	e.pieceEnd, e.endsWithEmptyPiece, e.more = 0, endsWithEmptyPiece, true
+	e.pieceEnd, e.endsWithEmptyPiece, e.drainsPieces, e.more = 0, endsWithEmptyPiece, true, true
 }
 
 // EncodePiece reads and encodes the next piece. It returns the body's own error, wrapped.
@@ -102,19 +121,23 @@ func (e *Encoder) EncodePiece() error {
 		}
 	}
 	piece := e.blocks.GetSubspan(e.pieceEnd, e.pieceEnd+e.maxPieceStripes)
-	inMemory := &e.blocks
 	if e.isSpooled {
-		inMemory = &piece
 		if err := e.loadSpooledPiece(&piece); err != nil {
 			return err
 		}
 	}
 	for index := range protocol.AllSlots.All() {
-		e.fragments[index] = e.getStoredRun(inMemory, index)[piece.FragmentOffset-inMemory.FragmentOffset:][:piece.GetStoredLength()]
+		e.fragments[index] = e.getStoredRun(index)[piece.FragmentOffset-e.inMemory.FragmentOffset:][:piece.GetStoredLength()]
 	}
-	piece.EncodeRuns(&e.fragments)
 	e.offset, e.pieceEnd = piece.FragmentOffset, e.pieceEnd+piece.StripeCount
-	e.more = e.pieceEnd < e.blocks.StripeCount || !e.hasReadBody() || e.endsWithEmptyPiece
+	if e.pieceEnd > e.encodedEnd {
+		piece.EncodeRuns(&e.fragments)
+		e.encodedEnd = e.pieceEnd
+	}
+	hasMoreBytes := e.pieceEnd < e.blocks.StripeCount || !e.hasReadBody()
+	// The last piece waits for the digest, and shares its deadline with the commit, so it is never a long one.
+	e.endsWithEmptyPiece = e.endsWithEmptyPiece || !hasMoreBytes && piece.StripeCount > maxShortStripes
+	e.more = hasMoreBytes || e.endsWithEmptyPiece
 	return nil
 }
 
@@ -133,20 +156,20 @@ func (e *Encoder) readBlocks() error {
 	if err != nil {
 		return err
 	}
-	if !isReserved || !e.account.pin(len(e.memory)) {
+	if !isReserved || !e.account.pin(e.reservedSize) {
 		return e.spoolBlocks()
 	}
-	defer e.account.Unpin(len(e.memory))
+	defer e.account.Unpin(e.reservedSize)
 	return e.fillRuns(&e.blocks, 0, func(data []byte, offset int) error {
 		return readBody((*checksummedBody)(e), data, e.blocks.ObjectOffset+int64(offset))
 	})
 }
 
-// reserveBlocks reports whether e.memory can hold e.blocks. A long block takes only spare memory, and keeps it only while
+// reserveBlocks reports whether reservedSize suffices for e.blocks. A long block takes only spare memory, and keeps it only while
 // that is plentiful, since a few of them would leave none for other transfers.
 func (e *Encoder) reserveBlocks() (isReserved bool, _ error) {
 	size := e.getMemorySize(&e.blocks)
-	if size <= len(e.memory) && (len(e.memory) <= maxShortMemory || !e.account.budget.IsUnderPressure()) {
+	if size <= e.reservedSize && (e.reservedSize <= maxShortMemory || !e.account.budget.IsUnderPressure()) {
 		return true, nil
 	}
 	e.releaseMemory()
@@ -155,7 +178,7 @@ func (e *Encoder) reserveBlocks() (isReserved bool, _ error) {
 	}
 	isReserved = e.account.reserveSpare(size)
 	if isReserved {
-		e.memory = buffer.Get(size)
+		e.reservedSize = size
 	}
 	return isReserved, nil
 }
@@ -172,7 +195,8 @@ func (e *Encoder) spoolBlocks() (err error) {
 		}
 	}
 	e.isSpooled = true
-	return e.spool.replaceContent((*checksummedBody)(e), e.blocks.ObjectOffset, int64(e.blocks.Length))
+	body := &digestedBody{(*checksummedBody)(e), &e.digest, e.blocks.ObjectOffset}
+	return e.spool.replaceContent(body, e.blocks.ObjectOffset, int64(e.blocks.Length))
 }
 
 // loadSpooledPiece gives up the memory of the previous piece, so that uploads take turns.
@@ -184,27 +208,48 @@ func (e *Encoder) loadSpooledPiece(piece *erasure.Span) error {
 	return e.fillRuns(piece, e.pieceEnd, func(data []byte, offset int) error { return e.spool.readRange(data, int64(offset)) })
 }
 
-// fillRuns stores the data chunks of span, which begins with the stripe firstStripe of e.blocks. read gets ascending offsets in e.blocks.
+// fillRuns makes span, which begins with the stripe firstStripe of e.blocks, inMemory. read gets ascending offsets in e.blocks.
 func (e *Encoder) fillRuns(span *erasure.Span, firstStripe int, read func(data []byte, offset int) error) error {
-	// One read of an inline object costs less than ten short ones, and the caller may cache its bytes.
+	e.releaseRuns()
+	e.inMemory, e.encodedEnd = *span, firstStripe
 	if e.isInline() {
-		e.inline = e.memory[protocol.SlotCount*span.GetStoredLength():][:span.Length]
-		if err := read(e.inline, 0); err != nil {
-			return err
-		}
+		return e.fillInlineRuns(read)
 	}
+	// unhashed is the consecutive chunks of one run that e.digest has not been given.
+	var unhashed digestItem
 	for chunk := range e.blocks.DataChunks() {
 		stripeIndex := chunk.StripeIndex - firstStripe
 		if stripeIndex < 0 || stripeIndex >= span.StripeCount {
 			continue
 		}
-		stored := erasure.GetStoredChunk(e.getStoredRun(span, chunk.Index), stripeIndex)
+		stored := e.getStoredRun(chunk.Index)[stripeIndex*(erasure.MaxChunkLength+erasure.ChecksumLength):]
 		clear(stored[chunk.Length:][:chunk.PaddingLength])
-		if e.inline != nil {
-			copy(stored[:chunk.Length], e.inline[chunk.Offset:])
-		} else if err := read(stored[:chunk.Length], chunk.Offset); err != nil {
+		if err := read(stored[:chunk.Length], chunk.Offset); err != nil {
 			return err
 		}
+		if unhashed.owner == nil {
+			unhashed = digestItem{owner: e.runs[chunk.Index], storedRun: stored}
+		}
+		unhashed.length += chunk.Length
+		if chunk.EndsRun && !e.isSpooled {
+			e.digest.enqueueItem(span.ObjectOffset+int64(chunk.Offset+chunk.Length-unhashed.length), unhashed, protocol.DataFragmentCount)
+			unhashed = digestItem{}
+		}
+	}
+	return nil
+}
+
+// fillInlineRuns reads the body at once, which costs less than ten short reads, and keeps it for the proxy's cache.
+func (e *Encoder) fillInlineRuns(read func(data []byte, offset int) error) error {
+	e.inlineMemory = buffer.Get(e.reservedSize)
+	e.inline = e.inlineMemory[protocol.SlotCount*e.blocks.GetStoredLength():][:e.blocks.Length]
+	if err := read(e.inline, 0); err != nil {
+		return err
+	}
+	e.digest.writeBytes(0, e.inline)
+	for chunk := range e.blocks.DataChunks() {
+		stored := e.getStoredRun(chunk.Index)
+		clear(stored[copy(stored[:chunk.Length], e.inline[chunk.Offset:]):][:chunk.PaddingLength])
 	}
 	return nil
 }
@@ -213,9 +258,16 @@ func (e *Encoder) isInline() bool {
 	return e.blocks.StripeCount == 1 && e.blocks.FragmentOffset == 0 && e.hasReadBody()
 }
 
-// getStoredRun returns the position in e.memory, which holds span, of the run of fragment index.
-func (e *Encoder) getStoredRun(span *erasure.Span, index protocol.Slot) []byte {
-	return e.memory[int(index)*span.GetStoredLength():][:span.GetStoredLength()]
+// getStoredRun returns the memory for the run that fragment index has of e.inMemory.
+func (e *Encoder) getStoredRun(index protocol.Slot) []byte {
+	length := e.inMemory.GetStoredLength()
+	if e.inlineMemory != nil {
+		return e.inlineMemory[int(index)*length:][:length]
+	}
+	if e.runs[index] == nil {
+		e.runs[index] = buffer.WrapShared(buffer.Get(length))
+	}
+	return e.runs[index].GetBytes()
 }
 
 func (e *Encoder) getMemorySize(span *erasure.Span) int {
@@ -229,17 +281,45 @@ func (e *Encoder) getMemorySize(span *erasure.Span) int {
 func (e *Encoder) reserveMemory(size int, hasProgress bool) error {
 	err := e.account.reserve(size, hasProgress)
 	if err == nil {
-		e.memory = buffer.Get(size)
+		e.reservedSize = size
 	}
 	return err
 }
 
 func (e *Encoder) releaseMemory() {
-	if e.memory != nil {
-		e.account.release(len(e.memory))
-		buffer.Put(e.memory)
-		e.memory, e.inline, e.fragments = nil, nil, erasure.Chunks{}
+	e.digest.awaitQueue()
+	if e.reservedSize > 0 {
+		e.releaseRuns()
+		e.account.release(e.reservedSize)
+		e.reservedSize = 0
 	}
+}
+
+func (e *Encoder) releaseRuns() {
+	if e.inlineMemory != nil {
+		buffer.Put(e.inlineMemory)
+		e.inlineMemory, e.inline = nil, nil
+	}
+	for index, run := range &e.runs {
+		if run != nil {
+			run.Release()
+			e.runs[index] = nil
+		}
+	}
+}
+
+// digestedBody passes what it reads, from offset on, to digest.
+type digestedBody struct {
+	body   io.Reader
+	digest *digester
+	offset int64
+}
+
+func (b *digestedBody) Read(data []byte) (int, error) {
+	count, err := b.body.Read(data)
+	b.digest.writeBytes(b.offset, data[:count])
+	b.offset += int64(count)
+	return count, err
 }
 
 // checksummedBody reads the body of an Encoder, and updates its Checksum.
@@ -269,7 +349,18 @@ func (e *Encoder) Attach(request *protocol.Request) {
 		upload := &request.Fragment
 		upload.Offset, upload.Data, upload.More = e.offset, e.fragments[upload.Index], e.more
 		if upload.HasCopy {
-			upload.Data = e.memory[:protocol.DataFragmentCount*len(upload.Data)]
+			upload.Data = e.inlineMemory[:protocol.DataFragmentCount*len(upload.Data)]
 		}
 	}
+}
+
+// AttachPiece implements coordinator.PieceAttacher. A queue would hold more memory than it is charged for with a part of a run.
+func (e *Encoder) AttachPiece(prefix []byte, land *protocol.Request) *rpc.Attachment {
+	index, data := land.Fragment.Index, land.Fragment.Data
+	if len(data) < rpc.MinAttachmentSize || len(data) != len(e.runs[index].GetBytes()) {
+		return nil
+	}
+	attachment := &rpc.Attachment{Data: data, Owner: e.runs[index], Checksum: e.inMemory.DeriveChecksum(0, index, data)}
+	attachment.Prefix, attachment.Suffix = wire.SplitLand(prefix, land)
+	return attachment
 }

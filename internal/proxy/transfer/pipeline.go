@@ -94,10 +94,10 @@ func (e *Encoder) LandLeadingPieces(cluster *coordinator.Cluster, key string, ve
 			p.endHandoffs(protocol.AllSlots &^ e.slowSlots)
 		}
 		// The deadline of the last piece must also cover the commit, so on a slow link that piece is empty and follows all acknowledgements.
-		p.isDraining = e.GetPieceLength() == 0
+		p.isDraining = e.GetPieceLength() == 0 && (e.drainsPieces || cluster.HasSlowPieces())
 		placements, err := p.awaitCapacity(e, cluster.GetTiming().Deadline)
 		if err == nil && !e.more && !p.isDraining && cluster.HasSlowPieces() {
-			e.more, e.endsWithEmptyPiece = true, true
+			e.more, e.endsWithEmptyPiece, e.drainsPieces = true, true, true
 		}
 		if err != nil || !e.more {
 			return &p.nodes, placements, err
@@ -175,7 +175,11 @@ func (p *pipeline) sendPiece(encoder *Encoder, placements *quorum.Placements, pe
 			p.inFlight[slot]++
 			p.mutex.Unlock()
 			call := permit.TrackCall(protocol.Slot(slot), p.nodes[slot], p)
-			if err := p.nodes[slot].Peer.Call(rpc.LaneBulk, p, call, uint32(slot)); err != nil {
+			var message rpc.Encoder = p
+			if attachment := encoder.AttachPiece(nil, &p.request); attachment != nil {
+				message = attachment
+			}
+			if err := p.nodes[slot].Peer.Call(rpc.LaneBulk, message, call, uint32(slot)); err != nil {
 				call.Receive(uint32(slot), nil, err)
 			}
 		}

@@ -17,6 +17,8 @@ const (
 	// servers, which keeps the disks of all ten data fragments busy.
 	baseReadAhead = 6 * erasure.MaxStripeLength
 	maxReadAhead  = erasure.MaxBlockLength + 2*erasure.MaxRunLength
+	// maxWriteLength keeps the bytes in the processor's cache between the checksum of the object and the write.
+	maxWriteLength = 512 << 10
 	// maxQueueLength bounds the fetches of a range, which are short in an object of short parts.
 	maxQueueLength = 16
 	// A range drops its fetches once its client has taken minStallDuration for one of them while
@@ -142,7 +144,7 @@ func (w *rangeWriter) writeFetch(data []byte, waitDuration time.Duration) (err e
 			timedEnd = w.offset + erasure.MaxStripeLength
 			w.restartStallClock()
 		}
-		piece := data[:min(len(data), erasure.MaxRunLength)]
+		piece := data[:min(len(data), maxWriteLength)]
 		if !isPinned {
 			piece = w.copyToRelay(data)
 			if piece == nil {

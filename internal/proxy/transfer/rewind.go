@@ -116,7 +116,7 @@ func (e *Encoder) Rewind(landed quorum.Placements, shouldDiscard bool) bool {
 		writer.CloseWithError(err)
 	}()
 	e.body, e.rewoundBodies = io.MultiReader(reader, e.body), append(e.rewoundBodies, reader)
-	e.pipeline, e.Checksum, e.more, e.endsWithEmptyPiece = nil, 0, true, false
+	e.pipeline, e.Checksum, e.more, e.endsWithEmptyPiece, e.drainsPieces = nil, 0, true, false, false
 	e.blocks, e.pieceEnd = erasure.Span{}, 0
 	e.releaseMemory()
 	return true

@@ -1,9 +1,7 @@
 package checksum
 
 import (
-	"crypto/md5"
 	"encoding/hex"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -31,20 +29,4 @@ func FuzzCombine(f *testing.F) {
 			require.Equal(t, computeValue(algorithm, slices.Concat(first, second)), combined)
 		}
 	})
-}
-
-func TestBackgroundHash(t *testing.T) {
-	data := make([]byte, 9*backgroundBlockSize+1)
-	rand.NewChaCha8([32]byte{}).Read(data)
-	for _, size := range []int{0, 1, backgroundBlockSize, len(data)} {
-		for _, writeSize := range []int{1000, 3 * backgroundBlockSize} {
-			background, buffer := StartBackgroundHash(md5.New()), make([]byte, writeSize)
-			for chunk := range slices.Chunk(data[:size], writeSize) {
-				background.Write(buffer[:copy(buffer, chunk)])
-				clear(buffer)
-			}
-			require.Equal(t, md5.Sum(data[:size]), [md5.Size]byte(background.Sum(nil)))
-			background.Close()
-		}
-	}
 }
