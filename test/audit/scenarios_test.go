@@ -44,6 +44,7 @@ var scenarios = []struct {
 	{"TwoLossesAfterHandoff", false, 14, loseDisksAfterHandoff},
 	{"CorruptDisks", false, 14, corruptServers},
 	{"RebuiltIndexes", false, 14, rebuildIndexes},
+	{"FlashTier", false, 14, addAndLoseFlash},
 	{"RollingRestart", false, 14, restartInTurn},
 	{"FailingDisks", false, 14, failDisks},
 	{"ClockSkew", false, 14, skewClocks},
