@@ -180,5 +180,10 @@ func (co *compactor) compactSegment(g *segment) error {
 	capacity.victimBytes.Store(copiedBytes)
 	defer capacity.victimBytes.Store(0)
 	c := compaction{store: s, slice: s.beginTimeSlice(), output: &co.output, copiesRetired: capacity.disk.Load().isLow}
-	return c.compactSegments(g)
+	err := c.compactSegments(g)
+	// The mover takes only sealed segments. Only the writer changes isUnsorted of an active one.
+	if output := co.output.active; co.tier.isFlash() && output != nil && output.isUnsorted {
+		s.sealSegment(&co.output)
+	}
+	return err
 }
