@@ -36,6 +36,8 @@ type logWriter struct {
 	// previous is where the log ended when active was begun, or NoPredecessor.
 	previous logrecord.Position
 	buffer   []byte
+	// overlays replace parts of the group that is being built.
+	overlays []diskio.Overlay
 	// reference is scratch space for appendReference.
 	reference logrecord.Record
 }
@@ -64,8 +66,9 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	w.buffer = data[:len(group)]
 	t := w.active.tier
 	call := t.monitor.BeginCall()
-	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes)
+	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes, w.overlays...)
 	t.monitor.EndCall(call)
+	w.overlays = nil
 	s.mutex.Lock()
 	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
 		w.active.fileBytes += growth
@@ -104,6 +107,8 @@ func (w *logWriter) buildGroup(appliedRecords []byte, operations []*operation) [
 		prefetchRecords(operations[index:])
 		if o.isSeparated {
 			group = w.appendReference(group, o.location)
+		} else if o.needsRecord() && len(o.encoded) >= 3*directAlignment {
+			group, o.location = w.appendLongRecord(group, o.encoded)
 		} else if o.needsRecord() {
 			group, o.location = w.appendRecord(group, o.encoded)
 		}

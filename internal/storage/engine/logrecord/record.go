@@ -109,12 +109,12 @@ func (r *Record) AppendTo(destination []byte) []byte {
 	case KindReference:
 		destination = AppendLocation(destination, r.Target)
 	}
-	return finishRecord(append(destination, r.Data...), start)
+	return finishRecord(destination, start, r.Data)
 }
 
 // AppendMutation is Record.AppendTo for KindMutation, without a copy of mutation.
 func AppendMutation(destination []byte, key string, partition protocol.PartitionID, mutation *protocol.Mutation) []byte {
-	return finishRecord(appendMutation(beginRecord(destination, KindMutation, key, partition), mutation), len(destination))
+	return finishRecord(appendMutation(beginRecord(destination, KindMutation, key, partition), mutation), len(destination), nil)
 }
 
 func beginRecord(destination []byte, kind Kind, key string, partition protocol.PartitionID) []byte {
@@ -122,12 +122,17 @@ func beginRecord(destination []byte, kind Kind, key string, partition protocol.P
 	return codec.AppendUvarint(destination, uint64(partition))
 }
 
-// finishRecord fills in the header of the last record of destination, which begins at start.
-func finishRecord(destination []byte, start int) []byte {
+// finishRecord appends data to the last record of destination, which begins at start, and fills in its header. The checksum
+// reads data itself, because a long copy bypasses the processor's cache.
+func finishRecord(destination []byte, start int, data []byte) []byte {
 	encoded := destination[start:]
-	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
-	binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], diskio.Castagnoli))
-	return destination
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)+len(data)))
+	checksum := crc32.Checksum(encoded[4:], diskio.Castagnoli)
+	if len(data) > 0 {
+		checksum = crc32.Update(checksum, diskio.Castagnoli, data)
+	}
+	binary.LittleEndian.PutUint32(encoded, checksum)
+	return append(destination, data...)
 }
 
 func (r *Record) appendLand(buffer []byte) []byte {
