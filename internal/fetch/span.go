@@ -177,7 +177,7 @@ func (s *SpanFetch) broadcastWindows() {
 
 // Receive implements rpc.Receiver.
 func (s *SpanFetch) Receive(token uint32, payload []byte, err error) {
-	s.receiveWindow(token, payload, err, s.Span.VerifyRun, nil)
+	s.receiveWindow(token, payload, err, s.Span.VerifyRun)
 }
 
 // ReceiveWithChecksum implements rpc.ChecksumReceiver. The payload has the checksum that the stored ones imply only if its chunks are intact.
@@ -185,7 +185,7 @@ func (s *SpanFetch) ReceiveWithChecksum(token uint32, payload []byte, checksum r
 	s.receiveWindow(token, payload, nil, func(index protocol.Slot, stored []byte) bool {
 		prefixChecksum := crc32.Checksum(payload[:len(payload)-len(stored)], castagnoli)
 		return len(stored) == s.Span.GetStoredLength() && checksum.Equals(s.Span.DeriveChecksum(prefixChecksum, index, stored))
-	}, checksum.TakeMemory)
+	})
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -193,7 +193,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // runVerifier reports whether stored is the run of fragment index.
 type runVerifier func(index protocol.Slot, stored []byte) bool
 
-func (s *SpanFetch) receiveWindow(token uint32, payload []byte, err error, verifyRun runVerifier, take func() []byte) {
+func (s *SpanFetch) receiveWindow(token uint32, payload []byte, err error, verifyRun runVerifier) {
 	f, call := s.fetcher, unpackWindowCall(token)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -218,7 +218,7 @@ func (s *SpanFetch) receiveWindow(token uint32, payload []byte, err error, verif
 		// The other copy can still fail its checksum.
 		windows.requested.Remove(call.index)
 	case !s.sealed && !s.verified.Contains(call.index):
-		isStored = s.copyRun(call, reply.Data, verifyRun, take)
+		isStored = s.copyRun(call, reply.Data, verifyRun)
 	}
 	windows.pending.Remove(call.index)
 	if windows.pending == 0 {
@@ -230,15 +230,9 @@ func (s *SpanFetch) receiveWindow(token uint32, payload []byte, err error, verif
 }
 
 // copyRun releases the mutex while it verifies and copies stored.
-func (s *SpanFetch) copyRun(call windowCall, stored []byte, verifyRun runVerifier, take func() []byte) (isIntact bool) {
+func (s *SpanFetch) copyRun(call windowCall, stored []byte, verifyRun runVerifier) (isIntact bool) {
 	f := s.fetcher
 	s.copying.Add(call.index)
-	if take != nil && s.memory == nil && s.needed == 1<<call.index && len(stored) == s.Span.GetStoredLength() {
-		if m := take(); m != nil {
-			s.memory = m[:s.Span.RunLength]
-			s.runs[call.index] = s.memory
-		}
-	}
 	run := s.allocateRun(call.index)
 	f.mutex.Unlock()
 	isIntact = verifyRun(call.index, stored)

@@ -91,23 +91,7 @@ type ChecksumReceiver interface {
 }
 
 // PayloadChecksum stands for the CRC32C of a payload as it is in memory.
-type PayloadChecksum struct {
-	frame *frame
-	reader *frameReader
-}
-
-func (c PayloadChecksum) TakeMemory() []byte {
-	r := c.reader
-	if r.offset != headerSize+len(c.frame.payload) || 4*cap(r.data) > 5*r.offset {
-		return nil
-	}
-	memory, rest := r.data, r.data[r.offset:]
-	r.data, r.offset = nil, 0
-	if len(rest) > 0 {
-		r.data = append(buffer.Get(len(rest))[:0], rest...)
-	}
-	return memory
-}
+type PayloadChecksum struct{ frame *frame }
 
 // Equals reports whether checksum is that CRC32C. It may be called until ReceiveWithChecksum returns.
 func (c PayloadChecksum) Equals(checksum uint32) bool {
@@ -117,9 +101,9 @@ func (c PayloadChecksum) Equals(checksum uint32) bool {
 }
 
 // deliverReply calls the receiver of a reply that is no BatchReceiver.
-func deliverReply(reply *receivedReply, reader *frameReader) {
+func deliverReply(reply *receivedReply) {
 	if receiver, acceptsChecksum := reply.receiver.(ChecksumReceiver); acceptsChecksum && reply.ownChecksum != 0 && reply.kind == kindReply {
-		receiver.ReceiveWithChecksum(reply.token, reply.payload, PayloadChecksum{&reply.frame, reader})
+		receiver.ReceiveWithChecksum(reply.token, reply.payload, PayloadChecksum{&reply.frame})
 	} else {
 		reply.receiver.Receive(reply.token, reply.payload, replyErrors[reply.kind])
 	}

@@ -118,7 +118,7 @@ func (c *clientConnection) deliverReplies(replies []receivedReply, arrived time.
 		case reply.batchReceiver != nil:
 			reply.batchReceiver.ReceiveAt(reply.token, reply.payload, replyErrors[reply.kind], arrived)
 		case reply.receiver != nil:
-			deliverReply(reply, &c.socket.reader)
+			deliverReply(reply)
 		case reply.kind == kindChannelClosed:
 			c.dialed.peer.client.dropRoute(c, getChannelID(reply.callID))
 		}
