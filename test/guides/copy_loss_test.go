@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/erasure"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -43,7 +44,7 @@ func testRestoreOfDamagedObjects(t *testing.T, cluster *devclustertest.Cluster) 
 		source.putObject("empty", nil, s3.PutObjectInput{})
 		source.putObject("cached-tile", bytes.Repeat(pattern, 10_000), s3.PutObjectInput{})
 		source.putObject("cached-stripes", bytes.Repeat(pattern, 30_000), s3.PutObjectInput{})
-		source.putObject("last-stripe", slices.Concat(make([]byte, 17<<20), bytes.Repeat(pattern, 30_000)), s3.PutObjectInput{})
+		source.putObject("last-stripe", slices.Concat(make([]byte, 2*erasure.MaxBlockLength), bytes.Repeat(pattern, 30_000)), s3.PutObjectInput{})
 		requireCopy(t, source, destination, `0 failed`)
 		destination.readObjects()
 		damageFragments(t, damagedCluster, pattern)
