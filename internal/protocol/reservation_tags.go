@@ -1,11 +1,11 @@
 package protocol
 
 import (
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/mutation"
 )
 
@@ -15,7 +15,7 @@ import (
 // restores what a crash has lost.
 //
 // Without such voters, the lost reservations are only known to be at most the durable tag ceiling of their server. That
-// bound is Partition.TagFloor, which stands for a reservation of every key. All of this needs format 4.
+// bound is Partition.TagWatermark, which stands for a reservation of every key. All of this needs format 4.
 
 const (
 	// tagCeilingLead is how far a server raises its tag ceiling above a proposed timestamp. It does so once half of that is left.
@@ -33,6 +33,8 @@ type TagReservation struct {
 	timestamp MetadataTimestamp
 	// uptime is that of the server at the latest merge.
 	uptime time.Duration
+	// hasMarker says that the server has synced a marker that covers the reservation.
+	hasMarker bool
 }
 
 func (r *TagReservation) getStateID() StateID {
@@ -56,7 +58,7 @@ type TagReservations struct {
 	generation atomic.Uint64
 
 	mutex   sync.Mutex
-	entries map[string]TagReservation
+	entries map[string]*TagReservation
 }
 
 // GetCeiling returns the highest timestamp that may be reserved, in nanoseconds.
@@ -79,6 +81,9 @@ func (t *TagReservations) GetGeneration() uint64 { return t.generation.Load() }
 // Report follows k.Report. It adds the reservation of the key to the reply to a first read or a guarding ballot, and then makes the
 // one that request proposes. If it returns false, k may be outdated, and the reply has to be built again. p is the view of the reply.
 func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, reply *Reply, generation uint64) (isCurrent bool) {
+	if request.Kind == RequestCommit && k.State.ID.Metadata[RegisterTags].metadataNanos != 0 {
+		t.recordMarker(request.Key, &k.State.ID)
+	}
 	isGuard := request.Kind == RequestBallot && k.Consensus != nil && !k.Consensus.Guarded.IsZero()
 	if !isGuard && (request.Kind != RequestRead || !request.NeedsWallClock) {
 		return true
@@ -92,9 +97,12 @@ func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, re
 		// A read that has missed the guard must not reserve after this reply.
 		t.generation.Add(1)
 	}
-	entry, exists := t.entries[request.Key]
-	reserved := entry.getStateID()
-	if exists && !k.coversReserved(&reserved) && !mutation.IsDisabled("a reply shows the tag reservation in memory") {
+	var reserved StateID
+	entry := t.entries[request.Key]
+	if entry != nil {
+		reserved = entry.getStateID()
+	}
+	if entry != nil && !k.coversReserved(&reserved) && !mutation.IsDisabled("a reply shows the tag reservation in memory") {
 		reply.Consensus = reply.Consensus.addReservation(&Reservation{Update: reserved})
 	}
 	if !t.mayReserve(p, k, request, reply) {
@@ -102,12 +110,25 @@ func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, re
 	}
 	proposed := TagReservation{version: k.State.ID.Version, timestamp: MetadataTimestamp{request.ProposedNanos, request.ProposedWriter}}
 	reserved.Merge(new(proposed.getStateID()))
-	if t.entries == nil {
-		t.entries = make(map[string]TagReservation)
+	if entry == nil {
+		entry = t.addEntry(request.Key)
 	}
-	t.entries[strings.Clone(request.Key)] = TagReservation{request.Partition, reserved.Version, reserved.Metadata[RegisterTags], reply.Clock.Uptime}
+	*entry = TagReservation{Partition: request.Partition, version: reserved.Version, timestamp: reserved.Metadata[RegisterTags], uptime: reply.Clock.Uptime}
 	reply.IsReserved = true
 	return true
+}
+
+// addEntry requires the mutex. key may alias a buffer. A short one shares the allocation of its entry.
+func (t *TagReservations) addEntry(key string) *TagReservation {
+	if t.entries == nil {
+		t.entries = make(map[string]*TagReservation)
+	}
+	allocation := new(struct {
+		entry     TagReservation
+		inlineKey [56]byte
+	})
+	t.entries[buffer.AliasString(append(allocation.inlineKey[:0], key...))] = &allocation.entry
+	return &allocation.entry
 }
 
 // mayReserve requires the mutex. An update that is refused here stores its reservation with a RequestReserve.
@@ -121,29 +142,36 @@ func (t *TagReservations) mayReserve(p *Partition, k *KeyState, request *Request
 	// The reply to a RequestReserve tells the update whether it has to resolve the guard.
 	isGuarded := k.Consensus != nil && k.Consensus.Guarded.Compare(version) >= 0 && !mutation.IsDisabled("a guarded version takes no reservation in memory")
 	isBounded := request.ProposedNanos <= t.GetCeiling() || mutation.IsDisabled("a reservation in memory stays below the tag ceiling")
-	// A tag floor then says nothing about the versions that are written later.
+	// A tag watermark then says nothing about the versions that are written later.
 	followsVersion := request.ProposedNanos > version.Timestamp.dataNanos || mutation.IsDisabled("a reservation in memory exceeds the timestamp of its version")
 	return isCommitted && !isGuarded && isBounded && followsVersion
 }
 
-// ReleaseConfirmed takes each admitted mutation of key. A complete state is on all slots, so it needs no reservation. The
-// confirm of any other state does not show that this server has its marker.
+func (t *TagReservations) recordMarker(key string, id *StateID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry := t.entries[key]; entry != nil && id.Covers(new(entry.getStateID())) {
+		entry.hasMarker = true
+	}
+}
+
+// ReleaseConfirmed takes each admitted mutation of key. Like a stored reservation, one in memory needs both a marker and a confirm
+// that cover it: a server that has missed the commit would otherwise show neither the update nor its reservation.
 func (t *TagReservations) ReleaseConfirmed(key string, m *Mutation) {
-	isComplete := m.Complete || mutation.IsDisabled("only a complete state releases a reservation in memory")
-	if m.Kind == MutationConfirm && isComplete && m.Confirmed.Metadata[RegisterTags].metadataNanos != 0 {
-		t.removeCovered(key, &m.Confirmed)
+	if m.Kind == MutationConfirm && m.Confirmed.Metadata[RegisterTags].metadataNanos != 0 {
+		t.removeCovered(key, &m.Confirmed, !mutation.IsDisabled("a reservation in memory stays until the server has the marker"))
 	}
 }
 
 // ReleaseStored removes the reservation of key if it is still stored, whose GetMutation must have become durable or not exist.
 func (t *TagReservations) ReleaseStored(key string, stored *TagReservation) {
-	t.removeCovered(key, new(stored.getStateID()))
+	t.removeCovered(key, new(stored.getStateID()), false)
 }
 
-func (t *TagReservations) removeCovered(key string, id *StateID) {
+func (t *TagReservations) removeCovered(key string, id *StateID, needsMarker bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry, exists := t.entries[key]; exists && id.Covers(new(entry.getStateID())) {
+	if entry := t.entries[key]; entry != nil && (entry.hasMarker || !needsMarker) && id.Covers(new(entry.getStateID())) {
 		delete(t.entries, key)
 		t.generation.Add(1)
 	}
@@ -158,14 +186,12 @@ func (r *TagReservation) IsOverdue(uptime time.Duration) bool {
 func (t *TagReservations) ListReservations(isSelected func(*TagReservation) bool) (selected map[string]TagReservation, hasOthers bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var entry TagReservation
-	for key := range t.entries {
-		entry = t.entries[key]
-		if isSelected(&entry) {
+	for key, entry := range t.entries {
+		if isSelected(entry) {
 			if selected == nil {
 				selected = make(map[string]TagReservation)
 			}
-			selected[key] = entry
+			selected[key] = *entry
 		}
 	}
 	return selected, len(selected) < len(t.entries)

@@ -46,14 +46,16 @@ func TestUncommittedMarkerReplacesNoTagReservation(t *testing.T) {
 	require.True(t, f.proposeTags(50, f.record.State.ID).IsReserved, "the sender knows that the version is committed")
 }
 
-//mutation:requires only a complete state releases a reservation in memory
+//mutation:requires a reservation in memory stays until the server has the marker
 func TestConfirmKeepsTheTagReservationOfAServerWithoutTheMarker(t *testing.T) {
 	f := newTagFixture()
 	f.proposeTags(100, StateID{})
 	confirm := Mutation{Kind: MutationConfirm, Confirmed: f.proposeTags(0, StateID{}).Consensus.Reserved.Update}
 	f.ReleaseConfirmed("", &confirm)
 	require.NotNil(t, f.proposeTags(0, StateID{}).Consensus)
-	confirm.Complete = true
+	f.record.State.ID = confirm.Confirmed
+	f.buildReply(Request{Kind: RequestCommit}, 0)
+	require.NotNil(t, f.proposeTags(0, StateID{}).Consensus)
 	f.ReleaseConfirmed("", &confirm)
 	require.Nil(t, f.proposeTags(0, StateID{}).Consensus)
 }

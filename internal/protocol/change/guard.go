@@ -62,7 +62,7 @@ func (c *ConditionalChange) checkReservedUpdate() error {
 	if !c.check.DependsOnMetadata || mutation.IsDisabled("a condition on metadata yields to a reserved update") {
 		return nil
 	}
-	if err := c.promises.checkTagFloor(&c.base.ID); err != nil {
+	if err := c.promises.checkTagWatermark(&c.base.ID); err != nil {
 		return err
 	}
 	isUnchecked, isRecent := c.promises.classifyReservedUpdate(&c.base.ID, c.wallNanos)
@@ -93,7 +93,7 @@ func (r *ballotRound) classifyReservedUpdate(base *protocol.StateID, wallNanos u
 	return isUnchecked, isRecent
 }
 
-// needsAllPromises reports whether r is a guarding prepare that shows a reserved update or a tag floor which only 14 promises can pass.
+// needsAllPromises reports whether r is a guarding prepare that shows a reserved update or a tag watermark which only 14 promises can pass.
 func (r *ballotRound) needsAllPromises() bool {
 	if r.required == nil || mutation.IsDisabled("a prepare beside an old reserved update waits for slow slots") {
 		return false

@@ -170,11 +170,11 @@ func (u *Update) isOpposed(reply *protocol.Reply) bool {
 	isReserved := reply.Consensus != nil && reply.Consensus.Reserved.Update.CompareRegister(&proposed, protocol.RegisterTags) > 0 &&
 		!mutation.IsDisabled("reserved tags oppose a lower proposal")
 	isStored := reply.State.ID.CompareRegister(&proposed, protocol.RegisterTags) > 0 && !mutation.IsDisabled("stored tags oppose a lower proposal")
-	return isReserved || isStored || reply.TagFloor != 0 && !mutation.IsDisabled("a tag floor opposes a lower proposal")
+	return isReserved || isStored || reply.TagWatermark != 0 && !mutation.IsDisabled("a tag watermark opposes a lower proposal")
 }
 
 // chooseTagTimestamp is chooseMetadataTimestamp for the tags of id, the state that the Read has found. It keeps the proposed
-// timestamp if it can, and otherwise exceeds that and the tag floors.
+// timestamp if it can, and otherwise exceeds that and the tag watermarks.
 func (u *Update) chooseTagTimestamp(id *protocol.StateID) protocol.MetadataTimestamp {
 	if u.proposal.hasVotes() && (u.proposedVersion == id.Version || mutation.IsDisabled("proposed tags are reserved for one version")) {
 		return u.getProposedTags()
@@ -182,8 +182,8 @@ func (u *Update) chooseTagTimestamp(id *protocol.StateID) protocol.MetadataTimes
 	u.proposal.holders = 0
 	timestamp := u.chooseMetadataTimestamp(id, protocol.RegisterTags, u.options.Writer)
 	minNanos := u.proposal.nanos
-	if !mutation.IsDisabled("a tag update exceeds the tag floors") {
-		minNanos = max(minNanos, u.tagFloors.getNanos(u.countVotes(id.Version)))
+	if !mutation.IsDisabled("a tag update exceeds the tag watermarks") {
+		minNanos = max(minNanos, u.tagWatermarks.getNanos(u.countVotes(id.Version)))
 	}
 	timestamp.SetNanos(max(timestamp.Nanos(), minNanos+1))
 	return timestamp

@@ -107,7 +107,7 @@ type ballotRound struct {
 	// reservedUpdates is nil unless required is set.
 	reservedUpdates *ReservedUpdates
 	reservations    reservationReport
-	tagFloors       tagFloors
+	tagWatermarks   tagWatermarks
 	// hasRecentBoot says that a server may have started less than a deadline before the round.
 	hasRecentBoot bool
 	// These date the proposal. versions is indexed by slot.
@@ -156,7 +156,7 @@ func (r *ballotRound) recordGrant(slot protocol.Slot, replicaState protocol.Repl
 		r.reservedUpdates[slot] = reply.Consensus.Reserved.Update
 	}
 	r.reservations.recordReply(slot, reply)
-	r.tagFloors.recordReply(reply)
+	r.tagWatermarks.recordReply(reply)
 	r.hasRecentBoot = r.hasRecentBoot || reply.Clock.Uptime < 2*protocol.DefaultTiming.GetDeadlineWait()
 	r.newest.Merge(&reply.State.ID)
 	r.newest.Merge(&reply.Confirmed)

@@ -55,8 +55,8 @@ type changeClock struct {
 	// sampled holds the slots that have an entry among the first ones of readings, which are sorted.
 	sampled protocol.SlotSet
 	// reserved merges the reservations in the replies.
-	reserved  protocol.Reservation
-	tagFloors tagFloors
+	reserved      protocol.Reservation
+	tagWatermarks tagWatermarks
 }
 
 func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
@@ -66,7 +66,7 @@ func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 	if c.origin.MayMeetUnreserved && !mutation.IsDisabled("an unreserved state counts as reserved") {
 		c.reserved.Merge(&protocol.Reservation{Write: protocol.StateID{Version: reply.State.ID.Version}, Update: reply.State.ID})
 	}
-	c.tagFloors.recordReply(reply)
+	c.tagWatermarks.recordReply(reply)
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
 		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
 		slices.Sort(readings)

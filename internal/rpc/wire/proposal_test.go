@@ -21,16 +21,16 @@ func TestProposalsSurviveTheirEncoding(t *testing.T) {
 	}
 
 	var reply protocol.Reply
-	require.NoError(t, DecodeReply(AppendReply(nil, &protocol.Reply{IsReserved: true, TagFloor: 5}), &reply))
-	require.Equal(t, protocol.Reply{IsReserved: true, TagFloor: 5}, reply)
+	require.NoError(t, DecodeReply(AppendReply(nil, &protocol.Reply{IsReserved: true, TagWatermark: 5}), &reply))
+	require.Equal(t, protocol.Reply{IsReserved: true, TagWatermark: 5}, reply)
 
 	assignment := protocol.Assignment{Epoch: 1, Nodes: [protocol.SlotCount]protocol.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}}
-	scanReply, err := DecodeScanReply(AppendScanReply(nil, &protocol.ScanReply{Assignment: assignment, TagFloor: 5}))
+	scanReply, err := DecodeScanReply(AppendScanReply(nil, &protocol.ScanReply{Assignment: assignment, TagWatermark: 5}))
 	require.NoError(t, err)
-	require.EqualValues(t, 5, scanReply.TagFloor)
+	require.EqualValues(t, 5, scanReply.TagWatermark)
 
-	reader := NewReader(AppendPartition(nil, &protocol.Partition{Assignment: assignment, TagFloor: 5}))
-	require.EqualValues(t, 5, reader.ReadPartition().TagFloor)
+	reader := NewReader(AppendPartition(nil, &protocol.Partition{Assignment: assignment, TagWatermark: 5}))
+	require.EqualValues(t, 5, reader.ReadPartition().TagWatermark)
 	require.NoError(t, reader.Finish())
 }
 

@@ -132,16 +132,16 @@ func (call *call) isProposal() bool {
 	return call.request.ProposedNanos != 0 || call.request.Kind == protocol.RequestReserve && call.request.NeedsWallClock
 }
 
-// reasonTagFloor is a further reason for which a conditional change may be refused.
-const reasonTagFloor = "refusal: a condition on tags met a tag floor, and fewer than 14 voters that had run for two deadlines"
+// reasonTagWatermark is a further reason for which a conditional change may be refused.
+const reasonTagWatermark = "refusal: a condition on tags met a tag watermark, and fewer than 14 voters that had run for two deadlines"
 
-// mayYieldToTagFloor reports whether r has failed with change.ErrLostReservation, and has a reason for that.
-func (r *clientRequest) mayYieldToTagFloor() bool {
+// mayYieldToTagWatermark reports whether r has failed with change.ErrLostReservation, and has a reason for that.
+func (r *clientRequest) mayYieldToTagWatermark() bool {
 	c, voters := r.cluster, r.findPromisingVoters()
-	hasFloor := slices.ContainsFunc(c.servers, func(s *server) bool {
-		return s.disk.partition.IsVoter() && s.disk.partition.TagFloor != 0 || voters.Count() < voteQuorum && s.disk.tagCeilingNanos != 0
+	hasWatermark := slices.ContainsFunc(c.servers, func(s *server) bool {
+		return s.disk.partition.IsVoter() && s.disk.partition.TagWatermark != 0 || voters.Count() < voteQuorum && s.disk.tagCeilingNanos != 0
 	})
 	// The clock of a server can be 1% slow.
 	hasRecentBoot := slices.ContainsFunc(c.servers, func(s *server) bool { return r.started-s.bootedAt < 2*timing.GetDeadlineWait()*102/100 })
-	return errors.Is(r.err, change.ErrLostReservation) && hasFloor && (voters != protocol.AllSlots || hasRecentBoot)
+	return errors.Is(r.err, change.ErrLostReservation) && hasWatermark && (voters != protocol.AllSlots || hasRecentBoot)
 }

@@ -51,11 +51,11 @@ func TestUpdateExceedsAFailedProposal(t *testing.T) {
 	}
 }
 
-//mutation:requires a restart raises the tag floor to the ceiling
-//mutation:requires a tag update exceeds the tag floors
-//mutation:requires the tag floors of restarted servers count without 5 voters
-//mutation:requires catch-up takes the tag floors of its sources
-//mutation:requires a tag floor opposes a lower proposal
+//mutation:requires a restart raises the tag watermark to the ceiling
+//mutation:requires a tag update exceeds the tag watermarks
+//mutation:requires the tag watermarks of restarted servers count without 5 voters
+//mutation:requires catch-up takes the tag watermarks of its sources
+//mutation:requires a tag watermark opposes a lower proposal
 func TestUpdateExceedsTheReservationsThatAMassRestartHasLost(t *testing.T) {
 	for _, hasCaughtUp := range []bool{false, true} {
 		runProposalScript(t, func(s *script) {
@@ -83,8 +83,8 @@ func TestReservationAboveTheTagCeilingIsStored(t *testing.T) {
 
 // Each restart follows the storing of the cursors, and the first loses the reservation in memory.
 //
-//mutation:requires catch-up from voters lowers the tag floor
-func TestRollingRestartKeepsTagReservationsWithoutAFloor(t *testing.T) {
+//mutation:requires catch-up from voters lowers the tag watermark
+func TestRollingRestartKeepsTagReservationsWithoutAWatermark(t *testing.T) {
 	runProposalScript(t, func(s *script) {
 		s.failProposal(requestUpdateTags, only(0))
 		s.stop(only(0))
@@ -94,7 +94,7 @@ func TestRollingRestartKeepsTagReservationsWithoutAFloor(t *testing.T) {
 			s.forEachHolder(allSlots, (*server).storeCursors)
 			s.wait(reservationLifetime)
 		}
-		require.Equal(s.t, span(1, 13), span(1, 13)&s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.disk.partition.TagFloor == 0 }))
+		require.Equal(s.t, span(1, 13), span(1, 13)&s.findSlots(func(holder *server, _ *protocol.KeyState) bool { return holder.disk.partition.TagWatermark == 0 }))
 		s.requireLaterUpdatePrevails()
 	})
 }
@@ -110,15 +110,15 @@ func TestCatchUpRestoresAReservationThatIsOnlyInMemory(t *testing.T) {
 	})
 }
 
-//mutation:requires a new holder inherits the tag floor
-func TestNewHolderInheritsTheTagFloor(t *testing.T) {
+//mutation:requires a new holder inherits the tag watermark
+func TestNewHolderInheritsTheTagWatermark(t *testing.T) {
 	runProposalScript(t, func(s *script) {
 		s.failProposal(requestUpdateTags, 0)
 		s.stop(span(10, 13))
 		s.restart(span(0, 9))
 		predecessor := s.removeHolder(1)
 		s.waitUntil("the slot is inherited", func() bool { return s.getHolder(1).disk.partition.ReplicaState <= protocol.ReplicaStale })
-		require.Equal(s.t, predecessor.disk.tagCeilingNanos, s.getHolder(1).disk.partition.TagFloor)
+		require.Equal(s.t, predecessor.disk.tagCeilingNanos, s.getHolder(1).disk.partition.TagWatermark)
 	})
 }
 
@@ -160,7 +160,7 @@ func TestExpiryYieldsToAReservationInMemory(t *testing.T) {
 	})
 }
 
-//mutation:requires 5 voters outweigh the tag floors of restarted servers
+//mutation:requires 5 voters outweigh the tag watermarks of restarted servers
 func TestExpirySucceedsWhileServersRestart(t *testing.T) {
 	runProposalScript(t, func(s *script) {
 		s.stop(only(0))
@@ -169,14 +169,14 @@ func TestExpirySucceedsWhileServersRestart(t *testing.T) {
 	})
 }
 
-// restartAllButSlot0 leaves slot 0 stopped, and the others voters with a tag floor.
+// restartAllButSlot0 leaves slot 0 stopped, and the others voters with a tag watermark.
 func (s *script) restartAllButSlot0() {
 	s.stop(only(0))
 	s.restart(span(1, 13))
 	s.wait(3 * timing.Deadline)
 }
 
-//mutation:requires a condition on metadata passes a tag floor only with 14 voters
+//mutation:requires a condition on metadata passes a tag watermark only with 14 voters
 func TestExpiryAfterAMassRestartNeeds14Voters(t *testing.T) {
 	for _, markerSlots := range []protocol.SlotSet{0, only(0)} {
 		runProposalScript(t, func(s *script) {
@@ -195,7 +195,7 @@ func TestExpiryAfterAMassRestartNeeds14Voters(t *testing.T) {
 	}
 }
 
-func TestTagFloorDelaysNoExpiryOfALaterVersion(t *testing.T) {
+func TestTagWatermarkDelaysNoExpiryOfALaterVersion(t *testing.T) {
 	runProposalScript(t, func(s *script) {
 		s.restartAllButSlot0()
 		s.v1 = s.put()
@@ -203,7 +203,7 @@ func TestTagFloorDelaysNoExpiryOfALaterVersion(t *testing.T) {
 	})
 }
 
-// The version is above the tag floor, so only a stored reservation can stop its expiry.
+// The version is above the tag watermark, so only a stored reservation can stop its expiry.
 //
 //mutation:requires a reservation in memory exceeds the timestamp of its version
 func TestExpiryYieldsToAFailedUpdateOfAPostdatedVersion(t *testing.T) {

@@ -18,8 +18,6 @@ var tracesScripts = flag.Bool("trace-scripts", false, "print every event of the 
 
 var scriptSeedCount = flag.Uint64("script-orders", 8, "number of message orders in which each script runs")
 
-var scriptsPropose = flag.Bool("scripts-propose", false, "make the changes of all scripts propose timestamps; those that hold a reservation round then fail")
-
 const allSlots = protocol.AllSlots
 
 // span returns the slots from first to last.
@@ -64,9 +62,6 @@ func runConfiguredScript(t *testing.T, configure func(*config), body func(s *scr
 			defer c.stopTasks()
 			if *tracesScripts {
 				c.trace = os.Stdout
-			}
-			if *scriptsPropose {
-				c.proposalMode = proposeServerTime
 			}
 			s := &script{cluster: c, t: t, key: c.keys[0]}
 			c.isRepairDisabled, c.intercept = true, s.applyRules
