@@ -88,7 +88,7 @@ func (t *BootTracker) RecordChangeReply(assignment *protocol.Assignment, slot pr
 		if s.namedBoot == reply.Clock.Boot && !mutation.IsDisabled("a resend to the same boot voids no acknowledgement") {
 			s.startedBy = s.namedAt
 		}
-		if reply.Clock.Uptime >= protocol.MaxOperationAge || mutation.IsDisabled("a new boot stands for forgotten registrations") {
+		if reply.IsBootKnown || reply.Clock.Uptime >= protocol.MaxOperationAge || mutation.IsDisabled("a new boot stands for forgotten registrations") {
 			s.startedBy = 0
 		}
 		t.latestStart = max(t.latestStart, s.startedBy)
