@@ -56,15 +56,16 @@ func (k *KeyState) releaseFragmentReservations() (changed bool) {
 func (m *Mutation) isDiscard() bool { return m.Kind == MutationDropFragment && !m.KeepsLaterLanding }
 
 // keepRetiredReservations moves the reservations of the fragments that m has retired to k.Consensus, because an old disk
-// can still bring their markers back. Only a writer that has sent no marker withdraws its reservation.
+// can still bring their markers back. Only a writer that has sent no marker withdraws its reservation. A land does not
+// inherit that of the fragment which it replaces, because a rebuild of the index finds only its own record.
 func (k *KeyState) keepRetiredReservations(m *Mutation, retired []Fragment) {
 	if m.isDiscard() && !mutation.IsDisabled("a discard withdraws the reservation of its fragment") {
 		return
 	}
 	for i := range retired {
 		f := &retired[i]
-		isInherited := m.Kind == MutationLand && f.isSameFragment(&m.Fragment)
-		if !f.Reserved.IsZero() && !isInherited && !k.coversFragmentReservation(f) && !mutation.IsDisabled("a reservation outlasts its collected fragment") {
+		isRepeated := m.Kind == MutationLand && f.isSameFragment(&m.Fragment) && f.Reserved == m.Fragment.Reserved
+		if !f.Reserved.IsZero() && !isRepeated && !k.coversFragmentReservation(f) && !mutation.IsDisabled("a reservation outlasts its collected fragment") {
 			k.Consensus = k.Consensus.addReservedVersion(f.getReservedVersion())
 		}
 	}

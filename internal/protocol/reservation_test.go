@@ -73,12 +73,11 @@ func TestReadThatHasMissedAGuardIsRepeated(t *testing.T) {
 	require.False(t, reply.IsReserved)
 }
 
-//mutation:requires a repeated land keeps the reservation of its fragment
+//mutation:requires a reservation outlasts its collected fragment
 func TestRepeatedLandKeepsTheReservation(t *testing.T) {
 	var record KeyState
 	version := newLiveState(5).ID.Version
 	record.Apply(&Mutation{Kind: MutationLand, Fragment: Fragment{Version: version.ID, Reserved: version.Timestamp}}, nil)
 	record.Apply(&Mutation{Kind: MutationLand, Fragment: Fragment{Version: version.ID}}, nil)
 	require.Equal(t, &Consensus{Reserved: Reservation{Write: StateID{Version: version}}}, record.GetMergedConsensus())
-	require.Nil(t, record.Consensus, "a discard can still withdraw it")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/statelog"
 )
@@ -45,7 +46,7 @@ func TestRebuildWithoutTheIndexLosesNoChange(t *testing.T) {
 	}
 }
 
-// requireRebuiltModel permits additional fragments and lost confirms.
+// requireRebuiltModel permits lost confirms, and additional fragments with their reservations.
 func requireRebuiltModel(t *testing.T, rebuilt *Store, expected *model) {
 	t.Helper()
 	require.ErrorIs(t, rebuilt.GetRecovery().Damage, ErrCorrupt)
@@ -62,6 +63,9 @@ func requireRebuiltModel(t *testing.T, rebuilt *Store, expected *model) {
 			require.True(t, actual.states[key].GetHeld(fragment.Version).Contains(fragment.Index), "key=%q", key)
 		}
 	}
+	for key, state := range actual.states {
+		requireRebuiltReservation(t, key, state, expected.states[key])
+	}
 	for _, m := range []*model{expected, actual} {
 		for key, state := range m.states {
 			state.Fragments, state.Complete, state.Confirmed = nil, false, state.State.ID
@@ -71,6 +75,29 @@ func requireRebuiltModel(t *testing.T, rebuilt *Store, expected *model) {
 		}
 	}
 	require.Equal(t, expected, actual)
+}
+
+// requireRebuiltReservation requires that actual has the reserved version of expected, which may be nil, or a higher one that a
+// land has reserved. It then removes the reserved version from both.
+func requireRebuiltReservation(t *testing.T, key string, actual, expected *protocol.KeyState) {
+	t.Helper()
+	takeVersion := func(state *protocol.KeyState) (version protocol.Version) {
+		if state == nil || state.GetMergedConsensus() == nil {
+			return version
+		}
+		remaining := *state.GetMergedConsensus()
+		version, remaining.Reserved.Write.Version = remaining.Reserved.Write.Version, protocol.Version{}
+		state.Consensus = &remaining
+		if remaining == (protocol.Consensus{}) {
+			state.Consensus = nil
+		}
+		return version
+	}
+	actualVersion, expectedVersion := takeVersion(actual), takeVersion(expected)
+	if actualVersion != expectedVersion {
+		require.Positive(t, actualVersion.Compare(expectedVersion), "key=%q", key)
+		require.Equal(t, newVersionID(actualVersion.Timestamp.Nanos()), actualVersion.ID, "key=%q", key)
+	}
 }
 
 func TestRebuildThatMayHaveLostAChangeDropsTheNamedRecords(t *testing.T) {

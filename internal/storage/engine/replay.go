@@ -312,6 +312,8 @@ func decodeOperation(encoded []byte, location protocol.Location) (_ *operation, 
 
 // admitCorruptRecord reports whether to apply o, which must displace nothing. It requires Store.mutex.
 func (op *opener) admitCorruptRecord(o *operation) bool {
+	// A corrupt timestamp could postdate the key by centuries.
+	o.Mutation.Fragment.Reserved = protocol.DataTimestamp{}
 	if o.Kind == logrecord.KindPiece && op.isRebuilding {
 		return true
 	}

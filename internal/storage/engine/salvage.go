@@ -257,7 +257,10 @@ func (op *opener) salvageRecord(o *operation) {
 		op.salvaged[o.BlobID] = b
 	}
 	if b.land.Kind == 0 || !o.isCorrupt {
+		// Only the last piece has the reservation.
+		reserved := b.land.Mutation.Fragment.Reserved.Max(o.Mutation.Fragment.Reserved)
 		b.land, b.location = o.Record, o.location
+		b.land.Mutation.Fragment.Reserved = reserved
 		b.land.Key, b.land.Data = strings.Clone(o.Key), nil
 	}
 	end := o.PieceOffset + int64(len(o.Data))
