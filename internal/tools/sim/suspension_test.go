@@ -208,12 +208,18 @@ func TestRandomRestartsDuringASuspension(t *testing.T) {
 	})
 }
 
+// The proxy learns of the boots only after the start of the change.
+//
 //mutation:requires a resend to the same boot voids no acknowledgement
 func TestLostConnectionRepeatsOnlyItsOwnBallot(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.hold(requestsTo(protocol.RequestBallot, span(10, 13)))
 		lost := s.hold(requestsTo(protocol.RequestBallot, only(9)))
+		s.crashProxy(0)
+		reads := s.hold(requestsTo(protocol.RequestRead, allSlots))
 		deletion := s.beginIf(0, requestDelete, s.v1)
+		s.proxies[0].sampleServerClocks()
+		reads.release()
 		lost.discard()
 		lost.held[0].refuse()
 		s.requireOutcome(deletion, outcomeSuccess)
