@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/proxy/listing"
 	"ecstore/internal/proxy/transfer"
 )
@@ -39,7 +40,7 @@ type Config struct {
 	CacheBytes int64
 	// SpoolDirectory has the meaning that it has in transfer.NewBudget.
 	SpoolDirectory string
-	// Now is the wall clock. It only checks the servers' clocks, which date the changes.
+	// Now is the wall clock. It checks the servers' clocks, and dates the changes only while it agrees with them.
 	Now func() time.Time
 	// MayHaveUnreservedChanges, if not nil, returns change.Origin.MayMeetUnreserved.
 	MayHaveUnreservedChanges func() bool
@@ -58,6 +59,9 @@ type Proxy struct {
 	lister  *listing.Lister
 	// mayHaveUnreservedChanges may be nil.
 	mayHaveUnreservedChanges func() bool
+	// startTime is the origin of the monotonic clock that clockAgreement compares with now.
+	startTime      time.Time
+	clockAgreement change.ClockAgreement
 
 	streamBudget, inlineBudget *transfer.Budget
 	assemblyBudget             *transfer.AssemblyBudget
@@ -80,7 +84,7 @@ func New(config Config) *Proxy {
 	p := &Proxy{
 		cluster: config.Cluster, now: config.Now, logger: config.Logger, mayHaveUnreservedChanges: config.MayHaveUnreservedChanges,
 		cache:   newCache(config.CacheBytes, config.Cluster.GetTiming().GetCacheExpiry()),
-		metrics: newMetrics(config.Registerer),
+		metrics: newMetrics(config.Registerer), startTime: time.Now(),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
 	if config.CacheBytes > 0 {
