@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3"
 	"ecstore/internal/proxy/s3/multipart"
 	"ecstore/internal/rpc"
@@ -82,6 +83,10 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	heap.WatchHeadroom(ctx, store.AdjustCache)
 	config.Store, config.ShedEarly, config.PaceRefusal, config.PaceListing = store, store.ShedEarly, store.PaceRefusal, store.PaceListing
 	config.Catalog, config.Registerer = p.control, p.metrics
+	config.Feeds = changefeed.NewService(changefeed.Config{
+		Name: p.name, Store: store, Catalog: p.control, Host: changefeed.NewHost(cluster, p.faults.Now), Timing: cluster.GetTiming(),
+		PartitionCount: len(p.control.GetMap().Partitions), Logger: slog.Default(), Registerer: p.metrics,
+	})
 	server := s3.NewServer(config)
 	checkServing := func() error {
 		return cmp.Or(ctx.Err(), server.CheckReady(), cluster.CheckReady(ctx), p.control.CheckCatalog())
@@ -91,6 +96,12 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	p.control.FollowServers(client)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
 	go s3.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
+
+	feedsEnded := make(chan struct{})
+	go func() {
+		defer close(feedsEnded)
+		config.Feeds.Run(ctx)
+	}()
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -102,5 +113,10 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	}
 	shutdownCtx, cancel := context.WithTimeout(context.Background(), proxyShutdownTimeout)
 	defer cancel()
-	return server.Shutdown(shutdownCtx)
+	err = server.Shutdown(shutdownCtx)
+	select {
+	case <-feedsEnded:
+	case <-shutdownCtx.Done():
+	}
+	return err
 }

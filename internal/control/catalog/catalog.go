@@ -34,7 +34,9 @@ type Bucket struct {
 	Tags string `json:"tags,omitempty"`
 	// Lifecycle is the result of lifecycle.Configuration.Encode, or empty.
 	Lifecycle string `json:"lifecycle,omitempty"`
-	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags and Lifecycle.
+	// Feed is zero unless the bucket has a change feed, which needs format 4.
+	Feed Feed `json:"feed,omitzero"`
+	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags, Lifecycle and Feed.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`

@@ -133,8 +133,14 @@ func (r *Reader) Commit(round *Round) {
 	for index := range round.partitions {
 		r.partitions[index] = round.partitions[index].partitionState
 	}
-	for index := range round.Events {
-		r.logged.addState(round.Events[index].Key, &round.Events[index].ID, r.host.GetUptime())
+}
+
+// RecordStored keeps later rounds from repeating events, which the caller has stored. It is independent of Commit, because
+// the events of a round can be stored in part.
+func (r *Reader) RecordStored(events []Event) {
+	uptime := r.host.GetUptime()
+	for index := range events {
+		r.logged.addState(events[index].Key, &events[index].ID, uptime)
 	}
 }
 

@@ -10,16 +10,18 @@ import (
 	"ecstore/internal/proxy/s3/cors"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/lifecycle"
+	"ecstore/internal/s3api/notification"
 	"ecstore/internal/s3api/s3err"
 )
 
 // bucketRules is the parsed form of a bucket's documents.
 type bucketRules struct {
 	// source is weak, so that the rules end with the catalog's record, whichever proxy deletes the bucket.
-	source    weak.Pointer[catalog.Bucket]
-	policy    *policy.Policy
-	cors      *cors.Configuration
-	lifecycle *lifecycle.Configuration
+	source        weak.Pointer[catalog.Bucket]
+	policy        *policy.Policy
+	cors          *cors.Configuration
+	lifecycle     *lifecycle.Configuration
+	notifications *notification.Configuration
 }
 
 // getRules parses the documents once per change of bucket. A document that does not parse, which
@@ -43,6 +45,12 @@ func (s *Server) getRules(bucket *catalog.Bucket) *bucketRules {
 		rules.lifecycle = parsed
 	} else if bucket.Lifecycle != "" {
 		s.config.Logger.Error("stored lifecycle configuration is invalid", "bucket", bucket.Name, "error", err)
+	}
+	rules.notifications = &notification.Configuration{}
+	if parsed, err := notification.Parse(bucket.Feed.Notifications); err == nil {
+		rules.notifications = parsed
+	} else if bucket.Feed.Notifications != "" {
+		s.config.Logger.Error("stored notification configuration is invalid", "bucket", bucket.Name, "error", err)
 	}
 	s.rules.Store(bucket.Name, rules)
 	runtime.AddCleanup(bucket, s.dropUnusedRules, bucket.Name)

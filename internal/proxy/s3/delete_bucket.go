@@ -38,6 +38,7 @@ func (s *Server) deleteBucket(r *request) error {
 		return err
 	}
 	s.rules.Delete(r.bucketName)
+	s.collectFeed(&marked)
 	return r.sendStatus(http.StatusNoContent)
 }
 

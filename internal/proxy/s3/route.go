@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"ecstore/internal/proxy/s3/policy"
+	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
 )
 
@@ -101,6 +102,17 @@ var operations = []*operation{
 	{name: "GetBucketAcl", route: route{bucketLevel, "GET", "acl"}, handle: (*Server).getBucketACL, action: policy.GetBucketConfiguration},
 	{name: "PutBucketAcl", route: route{bucketLevel, "PUT", "acl"}, handle: (*Server).putBucketACL, action: policy.PutBucketConfiguration},
 
+	{name: "GetBucketNotificationConfiguration", route: route{bucketLevel, "GET", "notification"}, handle: (*Server).getBucketNotification, action: policy.GetBucketConfiguration},
+	{name: "PutBucketNotificationConfiguration", route: route{bucketLevel, "PUT", "notification"}, handle: (*Server).putBucketNotification, action: policy.PutBucketConfiguration},
+	{name: "GetBucketFeed", route: route{bucketLevel, "GET", feedapi.FeedSubresource}, handle: (*Server).getFeed, action: policy.GetBucketConfiguration},
+	{name: "PutBucketFeed", route: route{bucketLevel, "PUT", feedapi.FeedSubresource}, handle: (*Server).putFeed, action: policy.PutBucketConfiguration},
+	{name: "DeleteBucketFeed", route: route{bucketLevel, "DELETE", feedapi.FeedSubresource}, handle: (*Server).deleteFeed, action: policy.PutBucketConfiguration},
+	{name: "GetChanges", route: route{bucketLevel, "GET", feedapi.ChangesSubresource}, handle: (*Server).getChanges, action: policy.ReadChanges},
+	{name: "GetChangeStream", route: route{bucketLevel, "GET", watchParameter}, handle: (*Server).watchBucket, action: policy.ReadChanges},
+	{name: "GetCursor", route: route{bucketLevel, "GET", feedapi.CursorSubresource}, handle: (*Server).getCursor, action: policy.ReadChanges},
+	{name: "PutCursor", route: route{bucketLevel, "PUT", feedapi.CursorSubresource}, handle: (*Server).putCursor, action: policy.PutObject},
+	{name: "DeleteCursor", route: route{bucketLevel, "DELETE", feedapi.CursorSubresource}, handle: (*Server).deleteCursor, action: policy.PutObject},
+
 	preflightOperation,
 	unknownOperation,
 }
@@ -120,7 +132,8 @@ func isSubresource(name string) bool {
 		"metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
 		"notification", "object-lock", "ownershipControls", "policy", "policyStatus", "publicAccessBlock",
 		"renameObject", "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
-		"torrent", "uploadId", "uploads", "versioning", "versions", "website", copyRunName:
+		"torrent", "uploadId", "uploads", "versioning", "versions", "website", copyRunName,
+		feedapi.FeedSubresource, feedapi.ChangesSubresource, feedapi.CursorSubresource:
 		return true
 	}
 	return false
@@ -138,7 +151,9 @@ func (r *request) selectOperation() error {
 		selected.level = bucketLevel
 	}
 	for _, parameter := range r.query {
-		if !isSubresource(parameter.Name) {
+		// watchParameter is repeated for each kind of event, and is an ordinary parameter for an object.
+		startsWatch := selected.level != objectLevel && parameter.Name == watchParameter && selected.selector != watchParameter
+		if !isSubresource(parameter.Name) && !startsWatch {
 			continue
 		}
 		if selected.selector != "" {

@@ -22,6 +22,7 @@ import (
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/proxy/transfer"
@@ -40,6 +41,8 @@ type Config struct {
 	PaceRefusal func()
 	// PaceListing, if not nil, is called before a listing reserves memory, and may wait while client does.
 	PaceListing func(bucketName string, client object.Client) error
+	// Feeds is nil in a server that answers the calls of the change feed with 501.
+	Feeds *changefeed.Service
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.

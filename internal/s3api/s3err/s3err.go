@@ -33,6 +33,7 @@ var (
 	BucketAlreadyOwnedByYou              = Code{"BucketAlreadyOwnedByYou", 409}
 	BucketNotEmpty                       = Code{"BucketNotEmpty", 409}
 	CopyRunSuperseded                    = Code{"CopyRunSuperseded", 409}
+	CursorExpired                        = Code{"CursorExpired", 410}
 	EntityTooLarge                       = Code{"EntityTooLarge", 400}
 	EntityTooSmall                       = Code{"EntityTooSmall", 400}
 	IllegalLocationConstraintException   = Code{"IllegalLocationConstraintException", 400}
@@ -61,7 +62,9 @@ var (
 	MissingContentLength                 = Code{"MissingContentLength", 411}
 	NoSuchBucket                         = Code{"NoSuchBucket", 404}
 	NoSuchBucketPolicy                   = Code{"NoSuchBucketPolicy", 404}
+	NoSuchChangeFeed                     = Code{"NoSuchChangeFeed", 404}
 	NoSuchCORSConfiguration              = Code{"NoSuchCORSConfiguration", 404}
+	NoSuchCursor                         = Code{"NoSuchCursor", 404}
 	NoSuchKey                            = Code{"NoSuchKey", 404}
 	NoSuchLifecycleConfiguration         = Code{"NoSuchLifecycleConfiguration", 404}
 	NoSuchTagSet                         = Code{"NoSuchTagSet", 404}

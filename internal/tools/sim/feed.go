@@ -133,6 +133,7 @@ func (r *feedReader) runRound() (_ *feed.Round, isStored bool) {
 			return round, false
 		}
 		r.appendSegment(round)
+		r.reader.RecordStored(round.Events)
 	}
 	r.reader.Commit(round)
 	c.log("%v commits a round of the feed: watermark=%v", r.host.proxy, time.Duration(round.WatermarkNanos)-wallEpoch)

@@ -21,6 +21,8 @@ const (
 	ListBucket
 	ListVersions
 	ListUploads
+	// ReadChanges reads the change feed. No policy or ACL grants it, because each reader makes a proxy wait and work.
+	ReadChanges
 
 	GetBucketLocation
 	// ProbeBucket shows that a bucket exists, and that versioning and object lock are off.
@@ -40,7 +42,7 @@ const (
 const (
 	ObjectActions = GetObject | GetObjectVersion | GetObjectAttributes | GetObjectVersionAttributes |
 		GetObjectTagging | GetObjectACL | ListParts | PutObject | DeleteObject
-	ListingActions = ListBucket | ListVersions | ListUploads
+	ListingActions = ListBucket | ListVersions | ListUploads | ReadChanges
 	// AuxiliaryActions have no subject and no effect. Clients require them to reach objects.
 	AuxiliaryActions = GetBucketLocation | ProbeBucket | RepeatCreateBucket | SubmitDeletions
 	// ReadActions are those of a read-only access key.

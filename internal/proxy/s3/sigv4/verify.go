@@ -84,22 +84,29 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 	signer := w.getSigner(secret, signature.scope)
 	w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
 	isCanonicalPath := string(w.buffer[len(request.Method)+1:]) == request.RawPath
-	if w.matchRequest(signer, request, signature, false) {
+	if w.matchRequest(signer, request, signature, formStandard) {
 		return nil
+	}
+	// minio-go leaves the values of a repeated parameter in their order, as in the request of `mc watch`.
+	if len(request.Query) > 1 {
+		w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
+		if w.matchRequest(signer, request, signature, formUnsortedValues) {
+			return nil
+		}
 	}
 	// The Go SDK signs a tab in a header's value as it is, and omits Unicode spaces at the ends of the value.
 	if slices.ContainsFunc(request.Headers, func(header httpheader.Field) bool {
 		return strings.Contains(header.Value, "\t") || strings.TrimSpace(header.Value) != header.Value
 	}) {
 		w.buffer = uri.AppendEscapedPath(append(append(w.buffer[:0], request.Method...), '\n'), request.Path)
-		if w.matchRequest(signer, request, signature, true) {
+		if w.matchRequest(signer, request, signature, formGoSDK) {
 			return nil
 		}
 	}
 	// Some clients sign the path in their own encoding. Both forms name the same key.
 	if !isCanonicalPath {
 		w.buffer = append(append(append(w.buffer[:0], request.Method...), '\n'), request.RawPath...)
-		if w.matchRequest(signer, request, signature, false) {
+		if w.matchRequest(signer, request, signature, formStandard) {
 			return nil
 		}
 	}
@@ -131,17 +138,26 @@ func containsName(signedHeaders, name string) bool {
 	return false
 }
 
+// canonicalForm is a way in which clients build the canonical request.
+type canonicalForm uint8
+
+const (
+	formStandard canonicalForm = iota
+	formUnsortedValues
+	formGoSDK
+)
+
 // matchRequest completes the canonical request, whose method and path are in w.buffer, and
 // compares its signature with the client's.
-func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature, isGoSDKForm bool) bool {
-	buffer := append(w.appendQuery(append(w.buffer, '\n'), request.Query, signature.isPresigned), '\n')
+func (w *workspace) matchRequest(signer hash.Hash, request *Request, signature *Signature, form canonicalForm) bool {
+	buffer := append(w.appendQuery(append(w.buffer, '\n'), request.Query, signature.isPresigned, form), '\n')
 	previousName := ""
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
 		// Strict order excludes repeated names, which would multiply the size of the buffer.
 		if name <= previousName {
 			return false
 		}
-		buffer, previousName = appendHeader(buffer, request, name, isGoSDKForm), name
+		buffer, previousName = appendHeader(buffer, request, name, form == formGoSDK), name
 	}
 	buffer = append(append(append(buffer, '\n'), signature.signedHeaders...), '\n')
 	buffer = append(buffer, signature.payloadHash...)
@@ -167,7 +183,7 @@ func matchSignature(signer hash.Hash, stringToSign []byte, claimed string) bool 
 	return len(claimed) == len(actual) && hmac.Equal(expected[:], actual[:])
 }
 
-func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool) []byte {
+func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool, form canonicalForm) []byte {
 	encoded, parameters := w.queryBytes[:0], w.parameters[:0]
 	for _, parameter := range query {
 		if isPresigned && parameter.Name == "X-Amz-Signature" {
@@ -179,8 +195,8 @@ func (w *workspace) appendQuery(buffer []byte, query uri.Query, isPresigned bool
 		encoded = uri.AppendEscaped(encoded, parameter.Value)
 		parameters = append(parameters, encodedParameter{encoded[nameOffset:valueOffset], encoded[valueOffset:]})
 	}
-	slices.SortFunc(parameters, func(a, b encodedParameter) int {
-		if order := bytes.Compare(a.name, b.name); order != 0 {
+	slices.SortStableFunc(parameters, func(a, b encodedParameter) int {
+		if order := bytes.Compare(a.name, b.name); order != 0 || form == formUnsortedValues {
 			return order
 		}
 		return bytes.Compare(a.value, b.value)

@@ -1,0 +1,131 @@
+package changefeed
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"ecstore/internal/base/codec"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol/feed"
+	"ecstore/internal/s3api/feedapi"
+	"ecstore/internal/s3api/metadata"
+)
+
+// maxSegmentBytes ends a segment. One more event still leaves it an object of one stripe, which a proxy caches whole.
+const maxSegmentBytes = 512 << 10
+
+var eventTypes = [feed.KindCount]feedapi.EventType{
+	feed.KindCreated: feedapi.TypeCreated, feed.KindDeleted: feedapi.TypeDeleted, feed.KindTagged: feedapi.TypeTagged, feed.KindUntagged: feedapi.TypeUntagged,
+}
+
+// segmentID names one segment.
+type segmentID struct {
+	feedID string
+	shard  int
+	number uint64
+}
+
+func (id segmentID) formatKey() string {
+	return object.FormatFeedSegmentKey(id.feedID, id.shard, id.number)
+}
+
+// segmentHead is the metadata of a segment, which is known without its bytes.
+type segmentHead struct {
+	// watermarkNanos is a time before which every change of the shard has an event in this segment or an earlier one, or 0.
+	watermarkNanos uint64
+	// stored is the servers' time of the write.
+	stored time.Time
+}
+
+// decodeSegmentHead takes a malformed number as 0, with which a segment promises nothing and expires first.
+func decodeSegmentHead(info *object.Info) segmentHead {
+	watermarkNanos, _ := strconv.ParseUint(info.Attributes, 10, 64)
+	storedNanos, _ := strconv.ParseInt(info.Headers, 10, 64)
+	return segmentHead{watermarkNanos, time.Unix(0, storedNanos)}
+}
+
+// encodeSegment returns the bytes of a segment with the first of events, whose keys start with prefix, and the other events.
+func encodeSegment(prefix string, events []feed.Event, isGap bool) (data []byte, remaining []feed.Event) {
+	data = codec.AppendBool([]byte{recordFormat}, isGap)
+	for ; len(events) > 0 && len(data) < maxSegmentBytes; events = events[1:] {
+		event := &events[0]
+		sequencer := feed.NewSequencer(&event.ID)
+		data = append(append(codec.AppendString(data, event.Key[len(prefix):]), byte(event.Kind)), sequencer[:]...)
+		data = codec.AppendUvarint(data, feed.GetChangeNanos(&event.ID)/uint64(time.Millisecond))
+		if !event.IsDeleted {
+			// An object with malformed attributes still gets its event, with the ETag of zeros.
+			attributes, _ := metadata.DecodeAttributes(event.Attributes)
+			data = append(codec.AppendUvarint(data, uint64(event.Size)), attributes.MD5[:]...)
+			data = codec.AppendUvarint(data, uint64(attributes.PartCount))
+		}
+	}
+	return data, events
+}
+
+// decodeSegment calls visit with each event, which it must not retain. It returns ErrCursorExpired for a gap.
+func decodeSegment(data []byte, visit func(*feedapi.Event)) error {
+	r := codec.NewReader(data)
+	checkFormat(&r)
+	if r.ReadBool() {
+		return errGap
+	}
+	var event feedapi.Event
+	var size int64
+	for r.Len() > 0 && r.Err() == nil {
+		event = feedapi.Event{Key: r.ReadString(object.MaxKeyLength), Type: eventTypes[r.ReadEnum("kind", uint8(feed.KindCount-1))]}
+		event.Sequencer = hex.EncodeToString(r.ReadRaw(len(feed.Sequencer{})))
+		event.Time = time.UnixMilli(r.ReadSize()).UTC()
+		if event.Type != feedapi.TypeDeleted {
+			var attributes metadata.Attributes
+			size = r.ReadSize()
+			copy(attributes.MD5[:], r.ReadRaw(len(attributes.MD5)))
+			attributes.PartCount = int(r.ReadBounded("part_count", math.MaxUint16))
+			event.Size, event.ETag = &size, strings.Trim(attributes.FormatETag(), `"`)
+		}
+		if r.Err() == nil {
+			visit(&event)
+		}
+	}
+	return r.Finish()
+}
+
+// createSegment fails with object.ErrPreconditionFailed if the segment exists.
+func (s *Service) createSegment(id segmentID, data []byte, watermarkNanos uint64) error {
+	_, err := s.Store.Put(object.PutRequest{
+		Key: id.formatKey(), Body: bytes.NewReader(data), Size: int64(len(data)), Condition: new(object.Condition),
+		Finish:      func(uint64) (string, error) { return strconv.FormatUint(watermarkNanos, 10), nil },
+		DateHeaders: func(_ string, m object.Modification) string { return strconv.FormatInt(m.Time.UnixNano(), 10) },
+	})
+	if err != nil {
+		return fmt.Errorf("create segment %d of shard %d: %w", id.number, id.shard, err)
+	}
+	return nil
+}
+
+func (s *Service) readSegmentHead(id segmentID) (_ segmentHead, exists bool, _ error) {
+	result, err := s.Store.Get(object.GetRequest{Key: id.formatKey(), MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		return segmentHead{}, false, nil
+	} else if err != nil {
+		return segmentHead{}, false, fmt.Errorf("read segment %d of shard %d: %w", id.number, id.shard, err)
+	}
+	return decodeSegmentHead(&result.Info), true, nil
+}
+
+// findLogEnd returns the first number from that of id on without a segment, and the highest watermark of those before it.
+// After an error both are still valid as far as it has come.
+func (s *Service) findLogEnd(id segmentID) (next, watermarkNanos uint64, _ error) {
+	for ; ; id.number++ {
+		head, exists, err := s.readSegmentHead(id)
+		if !exists {
+			return id.number, watermarkNanos, err
+		}
+		watermarkNanos = max(watermarkNanos, head.watermarkNanos)
+	}
+}

@@ -1,0 +1,79 @@
+package changefeed
+
+import (
+	"errors"
+	"strings"
+
+	"ecstore/internal/object"
+	"ecstore/internal/s3api/feedapi"
+	"ecstore/internal/s3api/s3err"
+)
+
+// A stored cursor is an empty object with the cursor as its attributes, which a listing returns. Its key has the prefix of
+// the consumer, so an access key can reach only the cursors within its scope.
+
+func formatCursorKey(feedID, name, prefix string) string {
+	return object.FormatFeedCursorKey(feedID, name+"/"+prefix)
+}
+
+func buildStoredCursor(feedID, name, prefix, text string) feedapi.StoredCursor {
+	stored := feedapi.StoredCursor{Name: name, Prefix: prefix, Cursor: text}
+	if cursor, err := parseCursor(text, feedID); err == nil {
+		stored.Watermark = cursor.GetWatermark()
+	}
+	return stored
+}
+
+// LoadCursor returns the cursor that StoreCursor has stored with name and prefix.
+func (s *Service) LoadCursor(feedID, name, prefix string) (feedapi.StoredCursor, error) {
+	result, err := s.Store.Get(object.GetRequest{Key: formatCursorKey(feedID, name, prefix), MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		err = s3err.NoSuchCursor.Errorf("the feed has no cursor with the name %q and the prefix %.64q", name, prefix)
+	}
+	if err != nil {
+		return feedapi.StoredCursor{}, err
+	}
+	return buildStoredCursor(feedID, name, prefix, result.Attributes), nil
+}
+
+// StoreCursor replaces the cursor with name and prefix. Concurrent creations can exceed feedapi.MaxStoredCursors.
+func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, client object.Client) error {
+	key := formatCursorKey(cursor.feedID, name, prefix)
+	_, err := s.Store.Get(object.GetRequest{Key: key, MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		err = s.checkCursorCount(cursor.feedID)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = s.Store.Put(object.PutRequest{Key: key, Client: client, Body: strings.NewReader(""), Finish: func(uint64) (string, error) { return cursor.String(), nil }})
+	return err
+}
+
+func (s *Service) checkCursorCount(feedID string) error {
+	cursors, err := s.ListCursors(feedID)
+	if len(cursors) >= feedapi.MaxStoredCursors {
+		return s3err.InvalidRequest.Errorf("the feed has reached the limit of %d stored cursors; delete one first", feedapi.MaxStoredCursors)
+	}
+	return err
+}
+
+// DeleteCursor also succeeds for a cursor that does not exist.
+func (s *Service) DeleteCursor(feedID, name, prefix string, client object.Client) error {
+	return s.Store.Delete(formatCursorKey(feedID, name, prefix), client)
+}
+
+// ListCursors returns the stored cursors of a feed, as an empty slice if it has none.
+func (s *Service) ListCursors(feedID string) ([]feedapi.StoredCursor, error) {
+	keyPrefix, cursors := object.FormatFeedCursorKey(feedID, ""), []feedapi.StoredCursor{}
+	for request := (object.ListRequest{Prefix: keyPrefix, Limit: feedapi.MaxStoredCursors}); ; {
+		page, err := s.Store.List(request)
+		for _, entry := range page.Entries {
+			name, prefix, _ := strings.Cut(entry.Key[len(keyPrefix):], "/")
+			cursors, request.StartAfter = append(cursors, buildStoredCursor(feedID, name, prefix, entry.Info.Attributes)), entry.Key
+		}
+		if err != nil || !page.Truncated || len(page.Entries) == 0 {
+			return cursors, err
+		}
+	}
+}

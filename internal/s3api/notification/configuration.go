@@ -1,0 +1,183 @@
+// Package notification parses and evaluates the notification configuration of a bucket, and defines S3's message format.
+package notification
+
+import (
+	"crypto/rand"
+	"encoding/xml"
+	"slices"
+	"strings"
+
+	"ecstore/internal/s3api/feedapi"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/xmlinput"
+)
+
+const (
+	// MaxSize bounds a document, which is a part of the bucket's record in the catalog.
+	MaxSize         = 32 << 10
+	maxRuleCount    = 100
+	maxRuleIDLength = 255
+	maxFilterLength = 1024
+
+	eventPrefix = "s3:"
+)
+
+var eventTypes = []feedapi.EventType{feedapi.TypeCreated, feedapi.TypeDeleted, feedapi.TypeTagged, feedapi.TypeUntagged}
+
+// Configuration is a NotificationConfiguration. The zero value has no rule.
+type Configuration struct {
+	Rules       []Rule     `xml:"QueueConfiguration"`
+	Unsupported []xml.Name `xml:",any"`
+}
+
+// Rule sends the events that match it to the target that Queue names.
+type Rule struct {
+	ID          string `xml:"Id"`
+	Queue       string
+	Events      []string   `xml:"Event"`
+	KeyFilter   *keyFilter `xml:",omitempty"`
+	Unsupported []xml.Name `xml:",any"`
+
+	target string
+	filter Filter
+}
+
+type keyFilter struct {
+	XMLName xml.Name `xml:"Filter"`
+	S3Key   struct {
+		FilterRule  []struct{ Name, Value string }
+		Unsupported []xml.Name `xml:",any"`
+	}
+	Unsupported []xml.Name `xml:",any"`
+}
+
+// Filter selects events.
+type Filter struct {
+	Types          []feedapi.EventType
+	Prefix, Suffix string
+}
+
+// Matches reports whether f selects event.
+func (f *Filter) Matches(event *feedapi.Event) bool {
+	return slices.Contains(f.Types, event.Type) && strings.HasPrefix(event.Key, f.Prefix) && strings.HasSuffix(event.Key, f.Suffix)
+}
+
+// FindTypes returns the types that a name such as s3:ObjectCreated:* selects, or nil if no event has that name.
+func FindTypes(name string) (types []feedapi.EventType) {
+	group, isGroup := strings.CutSuffix(name, ":*")
+	for _, eventType := range eventTypes {
+		if fullName := eventPrefix + string(eventType); fullName == name || isGroup && strings.HasPrefix(fullName, group+":") {
+			types = append(types, eventType)
+		}
+	}
+	return types
+}
+
+// Parse fails unless it supports all of document, so that no event that a client expects is silently missing. It gives
+// an ID to each rule without one.
+func Parse(document string) (*Configuration, error) {
+	var root struct {
+		XMLName xml.Name `xml:"NotificationConfiguration"`
+		Configuration
+	}
+	if err := xmlinput.Decode(strings.NewReader(document), &root); err != nil {
+		return nil, err
+	}
+	c := &root.Configuration
+	if len(c.Unsupported) > 0 {
+		return nil, s3err.NotImplemented.Errorf("element %.64q is not supported; only QueueConfiguration is", c.Unsupported[0].Local)
+	}
+	if len(c.Rules) > maxRuleCount {
+		return nil, s3err.InvalidArgument.Errorf("rule count %d exceeds the limit of %d", len(c.Rules), maxRuleCount)
+	}
+	for index := range c.Rules {
+		rule := &c.Rules[index]
+		if rule.ID == "" {
+			rule.ID = rand.Text()
+		}
+		if len(rule.ID) > maxRuleIDLength || slices.ContainsFunc(c.Rules[:index], func(other Rule) bool { return other.ID == rule.ID }) {
+			return nil, s3err.InvalidArgument.Errorf("rule ID %.64q is repeated or exceeds %d bytes", rule.ID, maxRuleIDLength)
+		}
+		if err := rule.compile(); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (r *Rule) compile() error {
+	fields := strings.Split(r.Queue, ":")
+	if len(fields) != 6 || !strings.HasPrefix(r.Queue, "arn:ecstore:sqs:") || !feedapi.IsValidName(fields[5]) {
+		return s3err.InvalidArgument.Errorf("Queue %.128q is not arn:ecstore:sqs:::NAME, with a NAME of %s", r.Queue, feedapi.NameRule)
+	}
+	r.target = fields[5]
+	if len(r.Events) == 0 {
+		return s3err.InvalidArgument.Errorf("the rule for Queue %q has no Event", r.Queue)
+	}
+	for _, name := range r.Events {
+		types := FindTypes(name)
+		if types == nil {
+			return s3err.InvalidArgument.Errorf("Event %.64q is not supported; use s3:ObjectCreated:* (which includes copies and multipart uploads), "+
+				"s3:ObjectRemoved:* (which includes expiry) or s3:ObjectTagging:*", name)
+		}
+		r.filter.Types = append(r.filter.Types, types...)
+	}
+	if r.KeyFilter == nil {
+		return rejectElements(r.Unsupported)
+	}
+	if err := r.compileKeyFilter(); err != nil {
+		return err
+	}
+	return rejectElements(slices.Concat(r.Unsupported, r.KeyFilter.Unsupported, r.KeyFilter.S3Key.Unsupported))
+}
+
+func (r *Rule) compileKeyFilter() error {
+	unset := map[string]*string{"prefix": &r.filter.Prefix, "suffix": &r.filter.Suffix}
+	for _, filterRule := range r.KeyFilter.S3Key.FilterRule {
+		name := strings.ToLower(filterRule.Name)
+		if unset[name] == nil {
+			return s3err.InvalidArgument.Errorf("FilterRule %.64q is repeated, or is neither prefix nor suffix", filterRule.Name)
+		}
+		if len(filterRule.Value) > maxFilterLength {
+			return s3err.InvalidArgument.Errorf("the value of FilterRule %q exceeds %d bytes", filterRule.Name, maxFilterLength)
+		}
+		*unset[name] = filterRule.Value
+		delete(unset, name)
+	}
+	return nil
+}
+
+func rejectElements(names []xml.Name) error {
+	if len(names) > 0 {
+		return s3err.MalformedXML.Errorf("element %.64q is not expected in a QueueConfiguration", names[0].Local)
+	}
+	return nil
+}
+
+// Encode returns a document for Parse, or "" if there is no rule.
+func (c *Configuration) Encode() (string, error) {
+	if len(c.Rules) == 0 {
+		return "", nil
+	}
+	var document strings.Builder
+	err := xml.NewEncoder(&document).EncodeElement(c, xml.StartElement{Name: xml.Name{Local: "NotificationConfiguration"}})
+	if err == nil && document.Len() > 2*MaxSize {
+		err = s3err.MaxMessageLengthExceeded.Errorf("the configuration exceeds %d bytes when its text is escaped", 2*MaxSize)
+	}
+	return document.String(), err
+}
+
+// HasTarget reports whether a rule has the named target.
+func (c *Configuration) HasTarget(target string) bool {
+	return slices.ContainsFunc(c.Rules, func(rule Rule) bool { return rule.target == target })
+}
+
+// FindRule returns the first rule that sends event to target, or nil.
+func (c *Configuration) FindRule(target string, event *feedapi.Event) *Rule {
+	for index := range c.Rules {
+		if rule := &c.Rules[index]; rule.target == target && rule.filter.Matches(event) {
+			return rule
+		}
+	}
+	return nil
+}
