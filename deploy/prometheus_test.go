@@ -49,6 +49,7 @@ func startPrometheus(t *testing.T, program string, cluster *devclustertest.Clust
 	}
 	writeFile("prometheus.yml", regexp.MustCompile(`_interval: \w+`).ReplaceAll(readFile(t, "prometheus/prometheus.yml"), []byte("_interval: 1s")))
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAll(readFile(t, "prometheus/alerts.yml"), []byte("for: 1s"))
+	rules = regexp.MustCompile(`(_lag_seconds.*) > \d+`).ReplaceAll(rules, []byte("$1 > 20"))
 	writeFile("alerts.yml", regexp.MustCompile(`\[\d+[mh]\]`).ReplaceAll(rules, []byte(testRange)))
 	for _, role := range []string{"control", "storage", "proxy"} {
 		var addresses []string

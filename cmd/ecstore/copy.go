@@ -72,14 +72,23 @@ func openCopyLocations(ctx context.Context, job *bucketcopy.Job, source, destina
 }
 
 func openBucket(location, variablePrefix string) (*bucketcopy.Bucket, error) {
+	region, credentials, err := readS3Environment(location, variablePrefix)
+	if err != nil {
+		return nil, err
+	}
+	return bucketcopy.OpenBucket(location, region, credentials)
+}
+
+// readS3Environment reads the AWS variables with variablePrefix, which apply to location.
+func readS3Environment(location, variablePrefix string) (region string, _ aws.Credentials, _ error) {
 	getVariable := func(name string) string { return os.Getenv(variablePrefix + name) }
 	credentials := aws.Credentials{
 		AccessKeyID: getVariable("AWS_ACCESS_KEY_ID"), SecretAccessKey: getVariable("AWS_SECRET_ACCESS_KEY"), SessionToken: getVariable("AWS_SESSION_TOKEN"),
 	}
 	if !credentials.HasKeys() {
-		return nil, fmt.Errorf("set %[1]sAWS_ACCESS_KEY_ID and %[1]sAWS_SECRET_ACCESS_KEY for %q", variablePrefix, location)
+		return "", credentials, fmt.Errorf("set %[1]sAWS_ACCESS_KEY_ID and %[1]sAWS_SECRET_ACCESS_KEY for %q", variablePrefix, location)
 	}
-	return bucketcopy.OpenBucket(location, cmp.Or(getVariable("AWS_DEFAULT_REGION"), "us-east-1"), credentials)
+	return cmp.Or(getVariable("AWS_DEFAULT_REGION"), "us-east-1"), credentials, nil
 }
 
 func runCopyJob(command *cobra.Command, job *bucketcopy.Job) error {

@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCopyCommand())
 	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevCommand())
+	root.AddCommand(newFeedCommand(), newNotifyCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newObjectCommand())

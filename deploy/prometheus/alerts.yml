@@ -119,6 +119,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Replace its files and send SIGHUP.'
+      - alert: EcstoreFeedStuck
+        expr: min(ecstore_feed_lag_seconds != 0) > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The change feeds are {{ $value | humanizeDuration }} behind, and their cursors can expire after a day. See `ecstore status` and the logs of the proxies.'
+      - alert: EcstoreFeedGap
+        expr: sum(increase(ecstore_feed_gaps_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'The change feeds have lost deletions. All cursors have expired, and their consumers must synchronize again.'
+      - alert: EcstoreFeedConsumerBehind
+        expr: max by (bucket, cursor) (ecstore_feed_consumer_lag_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The consumer {{ $labels.cursor }} of bucket {{ $labels.bucket }} is {{ $value | humanizeDuration }} behind. Check it and its target, or delete its cursor.'
       - alert: EcstoreExpiryStalled
         expr: ecstore_lifecycle_pass_age_seconds > 2 * 86400
         for: 15m

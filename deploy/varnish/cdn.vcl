@@ -1,0 +1,113 @@
+# A cache for public tiles that `ecstore notify --purge` keeps current. docs/user/cdn.md explains it.
+vcl 4.1;
+
+import directors;
+import purge;
+
+backend proxy_0 { .host = "127.0.0.1"; .port = "9000"; .connect_timeout = 1s; }
+backend proxy_1 { .host = "127.0.0.1"; .port = "9001"; .connect_timeout = 1s; }
+
+# The machines that run `ecstore notify`.
+acl purgers { "127.0.0.1"; }
+
+sub vcl_init {
+    new proxies = directors.round_robin();
+    proxies.add_backend(proxy_0);
+    proxies.add_backend(proxy_1);
+}
+
+sub vcl_recv {
+    set req.backend_hint = proxies.backend();
+    if (req.method == "PURGE") {
+        if (client.ip !~ purgers) {
+            return (synth(403));
+        }
+        # With this age limit no entry is a hit, so the lookup waits for a fetch in progress. That fetch may have read
+        # the old version, and `return (purge)` would skip it.
+        set req.ttl = 0.001ms;
+        set req.grace = 0s;
+        return (hash);
+    }
+    if (req.method != "GET" && req.method != "HEAD" && req.method != "OPTIONS") {
+        return (synth(405));
+    }
+    # List the buckets for which `ecstore notify` runs. Nothing would purge the others.
+    if (req.url !~ "^/(tiles)/.") {
+        return (pass);
+    }
+    # A purge names one URL for each key, so only that URL may be cached: it has no query, and no byte that can be encoded in two ways.
+    # The other requests have answers that depend on further headers.
+    if (req.method != "GET" || req.url ~ "[^A-Za-z0-9/._~-]" ||
+        req.http.Authorization || req.http.Range || req.http.If-Match || req.http.If-Unmodified-Since ||
+        (req.http.If-Modified-Since && !req.http.If-None-Match) ||
+        req.http.X-Amz-Checksum-Mode || req.http.X-Amz-Object-Attributes) {
+        return (pass);
+    }
+    return (hash);
+}
+
+# The first segment of the path is the bucket, so one purge reaches the entries of all host names.
+sub vcl_hash {
+    hash_data(req.url);
+    return (lookup);
+}
+
+sub purge_all_variants {
+    if (req.method == "PURGE") {
+        purge.hard();
+        return (synth(200, "Purged"));
+    }
+}
+
+sub vcl_hit { call purge_all_variants; }
+
+sub vcl_miss { call purge_all_variants; }
+
+sub vcl_backend_fetch {
+    if (!bereq.uncacheable) {
+        # With a host name under the proxies' --domain, the same path would name another object.
+        set bereq.http.Host = "ecstore";
+        unset bereq.http.If-Modified-Since;
+        unset bereq.http.If-None-Match;
+    }
+    return (fetch);
+}
+
+sub vcl_backend_response {
+    if (beresp.status == 503 && bereq.retries == 0) {
+        return (retry);
+    }
+    if (bereq.uncacheable) {
+        return (deliver);
+    }
+    # Tags change more often than tiles, and purge nothing.
+    unset beresp.http.X-Ecstore-Tagging;
+    unset beresp.http.X-Amz-Tagging-Count;
+    # The lifetime only bounds the age of a tile while purges do not arrive. Cache-Control is for the browsers, which no purge reaches.
+    set beresp.ttl = 1h;
+    set beresp.grace = 0s;
+    set beresp.keep = 0s;
+    if ((beresp.status != 200 && beresp.status != 404) || beresp.http.Content-Length ~ "^\d{8}" || beresp.http.Cache-Control ~ "(?i)no-store|private") {
+        set beresp.ttl = 0s;
+        set beresp.uncacheable = true;
+    }
+    return (deliver);
+}
+
+sub vcl_backend_error {
+    if (bereq.retries == 0) {
+        return (retry);
+    }
+}
+
+sub vcl_deliver {
+    set resp.http.X-Cache-Status = "MISS";
+    if (obj.hits > 0) {
+        set resp.http.X-Cache-Status = "HIT";
+    }
+    # The entry is current until it is purged, so a browser may keep it for its whole max-age.
+    unset resp.http.Age;
+    if (!obj.uncacheable) {
+        set resp.http.Date = now;
+    }
+}
