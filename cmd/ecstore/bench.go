@@ -89,6 +89,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 		config.Writers, err = bench.ParseWriters(text)
 		return err
 	})
+	flags.BoolVar(&config.FollowsFeed, "feed", false, "enable the bucket's change feed, and measure its lag as a consumer; the clocks must agree")
 	flags.IntVar(&config.RetryCount, "retries", 0, "repeat a refused request up to this many times, with exponential backoff")
 	flags.IntVar(&config.RequestsPerConnection, "requests-per-connection", 0, "close each connection after this many requests (default: never)")
 	flags.IntVar(&config.ClientCount, "clients", 0, "run a closed loop with this many clients")

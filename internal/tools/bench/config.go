@@ -45,6 +45,8 @@ type Config struct {
 	SecondBucket *SecondBucket
 	// Writers may be nil.
 	Writers *Writers
+	// FollowsFeed enables the bucket's change feed, and measures its lag as a consumer.
+	FollowsFeed bool
 	// ClientCount, if positive, selects a closed loop with that many clients.
 	ClientCount int
 	// MaxConnections bounds the open loop's requests in flight.

@@ -83,6 +83,10 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	r.avoidImpairedEndpoints()
+	feed, err := r.startFeed(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("change feed: %w", err)
+	}
 	result.SecondBucket, err = config.SecondBucket.runBeside(ctx, &r.config, func() {
 		switch {
 		case config.SearchCapacity:
@@ -97,6 +101,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	})
 	if err != nil {
 		return nil, fmt.Errorf("second bucket: %w", err)
+	}
+	if result.Feed, err = r.finishFeed(ctx, feed); err != nil {
+		return nil, fmt.Errorf("change feed: %w", err)
 	}
 	r.verifyPutETags()
 	if err := r.waitForGroup("final read"); err != nil {

@@ -26,6 +26,7 @@ type Report struct {
 	Load         *Load             `json:"load,omitempty"`
 	Writers      *Load             `json:"writers,omitempty"`
 	SecondBucket *SecondBucket     `json:"second_bucket,omitempty"`
+	Feed         *Feed             `json:"feed,omitempty"`
 	FinalRead    *Scan             `json:"final_read"`
 	Audit        *faults.Audit     `json:"audit,omitempty"`
 	Check        history.Result    `json:"check"`

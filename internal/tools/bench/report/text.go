@@ -29,6 +29,9 @@ func (r *Report) WriteText(output io.Writer, includeTimeline bool) error {
 	if r.Capacity != nil {
 		fmt.Fprintf(table, "Capacity: %.0f operations/s, after %d trials\n", r.Capacity.Rate, len(r.Capacity.Trials))
 	}
+	if f := r.Feed; f != nil {
+		fmt.Fprintf(table, "Feed: %d events for %d changes, lag p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", f.EventCount, f.ChangeCount, f.Lag.P50, f.Lag.P99, f.Lag.Max)
+	}
 	if b := r.SecondBucket; b != nil {
 		fmt.Fprintf(table, "Second bucket: %s on %d connections, %.0f answers/s, %.0f failures/s\n", b.Kind, b.ConnectionCount, b.AnswersPerSecond, b.FailuresPerSecond)
 	}
