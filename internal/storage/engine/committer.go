@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
 )
@@ -62,7 +63,7 @@ func (c *committer) run() {
 			return
 		}
 		if status.byteCount < eagerQueueBytes {
-			time.Sleep(max(pacer.getNextStart(), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
+			time.Sleep(max(pacer.getNextStart(cpuload.GetUtilization()), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
 		batch = s.queue.take(batch)
 		start, urgentCount := s.getUptime(), 0
@@ -71,7 +72,7 @@ func (c *committer) run() {
 				urgentCount++
 			}
 		}
-		pacer.observe(start, urgentCount, s.segments.pinnedCount.Swap(0))
+		pacer.observe(start, urgentCount)
 		for remaining := batch; !remaining.isEmpty(); {
 			length := getGroupLength(remaining.operations)
 			group := remaining

@@ -4,16 +4,18 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"ecstore/internal/base/cpuload"
 )
 
 const (
-	// The commit interval grows with the cube of the load, up to its maximum at fullLoadRate changes
-	// per second, so that only a server short of CPU adds much latency. Below minPacedRate the load
-	// causes none, and above fullLoadRate groups stop growing. readsPerChange fragment reads count as one change.
-	readsPerChange = 2
-	fullLoadRate   = 40_000
-	minPacedRate   = 5_000
-	rateWindow     = 100 * time.Millisecond
+	// The commit interval is halfLoadInterval while the processors are half busy, and grows as their idle time shrinks. A
+	// store below fullLoadRate changes per second waits proportionally less, because its syncs are a small part of that load.
+	halfLoadInterval = 600 * time.Microsecond
+	fullLoadRate     = 10_000
+	rateWindow       = 100 * time.Millisecond
+	// Options.SharedCommitInterval applies in full from a utilization of 1/(1+sharedLoadFactor).
+	sharedLoadFactor = 3
 
 	// It is also slowSyncFactor times what a small group takes beyond fastSyncDuration, which leaves the
 	// operations of a slow, shared or saturated disk to reads.
@@ -44,7 +46,7 @@ const (
 // at least two disk operations.
 type commitPacer struct {
 	minInterval, maxInterval time.Duration
-	// rate is an exponential moving average of the load, in changes per second.
+	// rate is an exponential moving average of the changes per second.
 	rate      float64
 	lastStart time.Duration
 	lastCount int
@@ -66,11 +68,9 @@ func (p *commitPacer) observeRead(duration time.Duration, byteCount int) {
 	}
 }
 
-func (p *commitPacer) observe(start time.Duration, changeCount int, readCount int64) {
+func (p *commitPacer) observe(start time.Duration, changeCount int) {
 	decay := math.Exp(-float64(start-p.lastStart) / float64(rateWindow))
-	// The reads are spread over the time since the last group, which may be long.
-	load := float64(changeCount) + float64(readCount)/readsPerChange*decay
-	p.rate = p.rate*decay + load/rateWindow.Seconds()
+	p.rate = p.rate*decay + float64(changeCount)/rateWindow.Seconds()
 	p.diskInterval = time.Duration(float64(p.diskInterval) * math.Exp(-float64(start-p.lastStart)/float64(slowSyncWindow)))
 	p.readInterval = time.Duration(float64(p.readInterval) * math.Exp(-float64(start-p.lastStart)/float64(slowReadWindow)))
 	if mean := p.meanRead.Load(); mean != p.lastMeanRead {
@@ -89,15 +89,12 @@ func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
 	}
 }
 
-// getNextStart returns the earliest start of the next group. A single sequential writer never waits.
-func (p *commitPacer) getNextStart() time.Duration {
-	interval := max(p.diskInterval, p.readInterval, min(p.minInterval, p.maxInterval))
-	switch {
-	case p.lastCount <= 1:
+// getNextStart returns the earliest start of the next group, at a result of cpuload.GetUtilization. A single sequential writer never waits.
+func (p *commitPacer) getNextStart(utilization float64) time.Duration {
+	if p.lastCount <= 1 {
 		return p.lastStart
-	case p.rate < minPacedRate:
-		return p.lastStart + interval
 	}
-	load := p.rate / fullLoadRate
-	return p.lastStart + max(interval, time.Duration(float64(p.maxInterval)*min(load*load*load, 1/load)))
+	loadInterval := time.Duration(float64(cpuload.ScaleInterval(utilization, halfLoadInterval, p.maxInterval)) * min(p.rate/fullLoadRate, 1))
+	sharedInterval := cpuload.ScaleInterval(utilization, sharedLoadFactor*p.minInterval, min(p.minInterval, p.maxInterval))
+	return p.lastStart + max(loadInterval, sharedInterval, p.diskInterval, p.readInterval)
 }

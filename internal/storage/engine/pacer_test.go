@@ -15,13 +15,13 @@ import (
 )
 
 func TestCommitIntervalFollowsTheDisk(t *testing.T) {
-	pacer := commitPacer{maxInterval: 12 * time.Millisecond}
+	pacer, utilization := commitPacer{maxInterval: 12 * time.Millisecond}, 0.0
 	runGroups := func(groupCount, changeCount int, syncDuration time.Duration) (interval time.Duration) {
 		for range groupCount {
-			pacer.observe(pacer.lastStart+20*time.Millisecond, changeCount, 0)
+			pacer.observe(pacer.lastStart+20*time.Millisecond, changeCount)
 			pacer.observeSync(syncDuration, diskio.BlockBytes)
 		}
-		return pacer.getNextStart() - pacer.lastStart
+		return pacer.getNextStart(utilization) - pacer.lastStart
 	}
 	require.Zero(t, runGroups(100, 5, time.Millisecond))
 	require.Less(t, runGroups(1, 5, time.Second), pacer.maxInterval/2, "a single stall")
@@ -30,6 +30,8 @@ func TestCommitIntervalFollowsTheDisk(t *testing.T) {
 	require.Greater(t, runGroups(50, 5, time.Millisecond), pacer.maxInterval/2)
 	require.Less(t, runGroups(2000, 5, time.Millisecond), time.Millisecond/2)
 	pacer.minInterval = 9 * time.Millisecond
+	require.Less(t, runGroups(1, 5, time.Millisecond), time.Millisecond/2, "idle processors")
+	utilization = 0.5
 	require.Equal(t, pacer.minInterval, runGroups(1, 5, time.Millisecond))
 	require.Zero(t, runGroups(1, 1, time.Millisecond), "a sequential writer")
 }
@@ -41,9 +43,9 @@ func TestCommitIntervalYieldsToQueuedReads(t *testing.T) {
 			for range readCount {
 				pacer.observeRead(readDuration, readBytes)
 			}
-			pacer.observe(pacer.lastStart+50*time.Millisecond, 5, 0)
+			pacer.observe(pacer.lastStart+50*time.Millisecond, 5)
 		}
-		return pacer.getNextStart() - pacer.lastStart
+		return pacer.getNextStart(0) - pacer.lastStart
 	}
 	require.Zero(t, runGroups(200, 10, fastReadDuration/2, diskio.BlockBytes))
 	require.Zero(t, runGroups(1, 1, time.Second, diskio.BlockBytes), "a single stall")
@@ -52,14 +54,15 @@ func TestCommitIntervalYieldsToQueuedReads(t *testing.T) {
 	require.Less(t, runGroups(6000, 0, 0, 0), time.Millisecond/2, "the reads have ended")
 }
 
-func TestGroupsStopGrowingAboveFullLoad(t *testing.T) {
-	getInterval := func(rate float64) float64 {
+func TestCommitIntervalFollowsTheProcessors(t *testing.T) {
+	getInterval := func(rate, utilization float64) time.Duration {
 		pacer := commitPacer{maxInterval: 12 * time.Millisecond, rate: rate, lastCount: 100}
-		return pacer.getNextStart().Seconds()
+		return pacer.getNextStart(utilization)
 	}
-	require.InDelta(t, 0.0015, getInterval(fullLoadRate/2), 1e-6)
-	require.InDelta(t, 0.012, getInterval(fullLoadRate), 1e-6)
-	require.InDelta(t, 0.006, getInterval(2*fullLoadRate), 1e-6)
+	require.Less(t, getInterval(100_000, 0.1), time.Millisecond/4, "a high rate on idle processors")
+	require.Equal(t, halfLoadInterval, getInterval(100_000, 0.5))
+	require.Equal(t, 12*time.Millisecond, getInterval(fullLoadRate, 0.99))
+	require.Less(t, getInterval(200, 0.99), time.Millisecond/4, "a few clients beside other work")
 }
 
 func TestChangesReadOneAtATimeFromACongestedDisk(t *testing.T) {
@@ -78,7 +81,7 @@ func TestChangesReadOneAtATimeFromACongestedDisk(t *testing.T) {
 	require.NoError(t, s.Close())
 	s = openStoppedStore(t, options)
 	s.committer.pacer.meanRead.Store(int64(4 * fastReadDuration))
-	s.committer.pacer.observe(0, 0, 0)
+	s.committer.pacer.observe(0, 0)
 	readCount.Store(0)
 	for number := uint64(1); number <= congestedLoadsPerGoroutine; number++ {
 		require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newDelete(2*storedKeyCount), nil, nil))

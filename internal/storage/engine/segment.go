@@ -102,13 +102,11 @@ type segmentTable struct {
 	fs vfs.FS
 
 	// mutex guards the maps. byID changes only under Store.mutex too, so either one permits reading it.
-	mutex sync.RWMutex
-	// pinnedCount counts the reads since the last group. It shares a cache line with mutex.
-	pinnedCount atomic.Int64
-	byID        map[uint64]*segment
-	ids         map[uint32]uint64
-	open        map[*segment]struct{}
-	isClosed    bool
+	mutex    sync.RWMutex
+	byID     map[uint64]*segment
+	ids      map[uint32]uint64
+	open     map[*segment]struct{}
+	isClosed bool
 }
 
 func (t *segmentTable) add(g *segment) {
@@ -152,7 +150,6 @@ func (t *segmentTable) pin(id uint64) (*segment, error) {
 		return nil, fmt.Errorf("%w: segment=%016x has been recycled", ErrNotFound, id)
 	}
 	g.pinCount.Add(1)
-	t.pinnedCount.Add(1)
 	return g, nil
 }
 
