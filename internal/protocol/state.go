@@ -80,9 +80,17 @@ func (id *StateID) CompareRegister(other *StateID, register Register) int {
 	return id.Metadata[register].Compare(other.Metadata[register])
 }
 
+// compareVersion is Version.Compare without a call for equal versions.
+func (id *StateID) compareVersion(other *StateID) int {
+	if id.Version == other.Version {
+		return 0
+	}
+	return id.Version.Compare(other.Version)
+}
+
 // Covers reports whether id is other or newer than other in every respect.
 func (id *StateID) Covers(other *StateID) bool {
-	if order := id.Version.Compare(other.Version); order != 0 {
+	if order := id.compareVersion(other); order != 0 {
 		if mutation.IsDisabled("metadata timestamps do not order versions") {
 			return max(id.Version.Timestamp.dataNanos, id.Metadata[RegisterTags].metadataNanos) >
 				max(other.Version.Timestamp.dataNanos, other.Metadata[RegisterTags].metadataNanos)
@@ -174,14 +182,15 @@ func (s *State) IsCommittable() bool {
 // Merge raises s to the least state that covers both, and reports whether s changed. It is
 // commutative and idempotent, so reordered and duplicated commits converge.
 func (s *State) Merge(other *State) bool {
-	before, values := s.ID, s.SplitValues()
-	if !s.ID.Merge(&other.ID) {
+	if s.ID.Covers(&other.ID) {
 		return false
 	}
-	if s.ID.Version != before.Version {
+	if s.ID.Version != other.ID.Version {
 		*s = *other
 		return true
 	}
+	before, values := s.ID, s.SplitValues()
+	s.ID.Merge(&other.ID)
 	for register, value := range other.SplitValues() {
 		if s.ID.Metadata[register] != before.Metadata[register] {
 			values[register] = value

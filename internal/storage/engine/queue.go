@@ -28,7 +28,6 @@ const (
 // operation is one submitted change on its way through the log. With kind 0 it has no record: it is
 // a barrier, which may also seal the active segment.
 type operation struct {
-	logrecord.Record
 	encoded    []byte
 	completion Completion
 	// isLazy operations do not start a group of their own before lazyCommitDelay.
@@ -53,6 +52,8 @@ type operation struct {
 	sizeClass int
 	// stateMemory backs Mutation.State of a submitted commit. It stays with the operation, as does the capacity of encoded.
 	stateMemory *statelog.StateMemory
+	// Record comes last, so that each pass of the committer reads only the first cache lines.
+	logrecord.Record
 }
 
 func (o *operation) isBulk() bool { return o.HasFragmentBytes() && len(o.encoded) > maxTileRecordBytes }
@@ -94,7 +95,9 @@ func (s *Store) unpinDependencies(o *operation) {
 // releaseOperation unpins what o holds, and returns it to its pool.
 func (s *Store) releaseOperation(o *operation) {
 	s.unpinDependencies(o)
-	*o = operation{encoded: o.encoded[:0], sizeClass: o.sizeClass, stateMemory: o.stateMemory}
+	encoded, sizeClass, stateMemory := o.encoded[:0], o.sizeClass, o.stateMemory
+	*o = operation{}
+	o.encoded, o.sizeClass, o.stateMemory = encoded, sizeClass, stateMemory
 	operationPools[o.sizeClass].Put(o)
 }
 

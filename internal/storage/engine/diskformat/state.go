@@ -25,41 +25,50 @@ const (
 	markerHasAncestors
 )
 
+// registerFlags is indexed by protocol.Register.
+var registerFlags = [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasChecksumRegister, idHasDate, idHasStoredTime}
+
 // AppendStateID appends the non-zero components of id.
 func AppendStateID(buffer []byte, id *protocol.StateID) []byte {
-	var zero protocol.MetadataTimestamp
-	hasVersion, headers, tags := id.Version != protocol.Version{}, id.Metadata[protocol.RegisterHeaders], id.Metadata[protocol.RegisterTags]
-	checksumRegister, date, storedTime := id.Metadata[protocol.RegisterChecksum], id.Metadata[protocol.RegisterDate], id.Metadata[protocol.RegisterStoredTime]
-	buffer = append(buffer, codec.PackFlags(hasVersion, headers != zero, tags != zero, id.Version.Rank != 0, checksumRegister != zero, date != zero, storedTime != zero))
-	if hasVersion {
-		buffer = AppendVersionID(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID)
+	start, flags := len(buffer), byte(0)
+	buffer = append(buffer, 0)
+	if id.Version != (protocol.Version{}) {
+		buffer, flags = append(AppendDataTimestamp(buffer, id.Version.Timestamp), id.Version.ID[:]...), idHasVersion
 	}
 	if id.Version.Rank != 0 {
-		buffer = codec.AppendUint64(buffer, id.Version.Rank)
+		buffer, flags = codec.AppendUint64(buffer, id.Version.Rank), flags|idHasRank
 	}
-	for _, timestamp := range &id.Metadata {
-		if nanos, writer := timestamp.Parts(); timestamp != zero {
-			buffer = appendPair(buffer, nanos, writer)
+	for register := range id.Metadata {
+		if nanos, writer := id.Metadata[register].Parts(); nanos|writer != 0 {
+			buffer, flags = appendPair(buffer, nanos, writer), flags|registerFlags[register]
 		}
 	}
+	buffer[start] = flags
 	return buffer
 }
 
 // ReadStateID reverses AppendStateID.
 func (r *Reader) ReadStateID() (id protocol.StateID) {
+	r.ReadStateIDInto(&id)
+	return id
+}
+
+// ReadStateIDInto overwrites id. It avoids the copy of a result, which would stall on its recent stores.
+func (r *Reader) ReadStateIDInto(id *protocol.StateID) {
+	*id = protocol.StateID{}
 	flags := r.ReadEnum("state_id_flags", idHasVersion|idHasHeaders|idHasTags|idHasRank|idHasChecksumRegister|idHasDate|idHasStoredTime)
 	if flags&idHasVersion != 0 {
-		id.Version.Timestamp, id.Version.ID = r.ReadDataTimestamp(), r.ReadVersionID()
+		id.Version.Timestamp = r.ReadDataTimestamp()
+		copy(id.Version.ID[:], r.ReadRaw(len(id.Version.ID)))
 	}
 	if flags&idHasRank != 0 {
 		id.Version.Rank = r.ReadUint64()
 	}
-	for register, flag := range [protocol.TimestampCount]byte{idHasHeaders, idHasTags, idHasChecksumRegister, idHasDate, idHasStoredTime} {
-		if flags&flag != 0 {
+	for register := range id.Metadata {
+		if flags&registerFlags[register] != 0 {
 			id.Metadata[register] = protocol.NewMetadataTimestamp(r.ReadUint64(), r.ReadUint64())
 		}
 	}
-	return id
 }
 
 // AppendConfirmed appends confirmed, in one byte if it equals reference.

@@ -115,8 +115,9 @@ func (m *StateMemory) Decode(state *protocol.KeyState, value []byte, table *Boot
 	id := &state.State.ID
 	partition, sequence := protocol.PartitionID(reader.ReadUvarint32()), Sequence(reader.ReadUvarint())
 	flags := reader.ReadUint8()
-	state.Complete, state.Abstention, *id = flags&stateIsComplete != 0, reader.ReadReplicaState(), reader.ReadStateID()
-	state.Confirmed, state.State.Marker = reader.ReadConfirmed(id), nil
+	state.Complete, state.Abstention, state.State.Marker = flags&stateIsComplete != 0, reader.ReadReplicaState(), nil
+	reader.ReadStateIDInto(id)
+	state.Confirmed = reader.ReadConfirmed(id)
 	state.JoinEpoch = 0
 	if flags&stateHasJoinEpoch != 0 {
 		state.JoinEpoch = protocol.Epoch(reader.ReadUvarint32())
