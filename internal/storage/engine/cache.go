@@ -196,15 +196,21 @@ func (c *keyCache) prefetchVictims() {
 	}
 }
 
-// storeEntry appends the state of the dirty entry e to the state log. Without mayWait it returns false while a scan reads the key's table.
+// storeEntry puts the state of the dirty entry e in the state log. Without mayWait it returns false while a scan reads the key's table.
 func (s *Store) storeEntry(e *entry, mayWait bool) bool {
-	stored, isStored := s.states.PutState(&e.key, &e.state, &e.summary, s.getDigest(e), &e.stored, mayWait)
-	if isStored {
-		s.checkpointer.dirty.keys.moveKey(e.key.Name, &e.stored.Summary, &e.summary)
-		e.stored = stored
-		s.cache.changes.removeEntry(e)
+	stored, outcome := s.states.PutState(&e.key, &e.state, &e.summary, s.getDigest(e), &e.stored, mayWait)
+	if outcome == statelog.PutPostponed {
+		return false
 	}
-	return isStored
+	dirty := &s.checkpointer.dirty
+	if outcome == statelog.PutRewritten {
+		// The checkpoint has been charged for the key before.
+		dirty.memoryBytes -= e.getCost()
+	}
+	dirty.keys.moveKey(e.key.Name, &e.stored.Summary, &e.summary)
+	e.stored = stored
+	s.cache.changes.removeEntry(e)
+	return true
 }
 
 // getDigest returns 0 unless the state of e IsSettled.

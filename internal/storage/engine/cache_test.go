@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -114,7 +115,7 @@ func TestSnapshotOfUncommittedRecordsSurvivesACrash(t *testing.T) {
 			require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newCommit(first+number), nil, nil))
 		}
 		waitForBarrier(t, s)
-		s.checkpointer.storeEntriesInChunks()
+		storeDirtyEntries(s)
 	}
 	overwriteKeys(2000)
 	position := s.states.GetCommitted().End
@@ -132,5 +133,52 @@ func TestSnapshotOfUncommittedRecordsSurvivesACrash(t *testing.T) {
 		for number := uint64(1); number <= 100; number++ {
 			require.Equal(t, newCommit(first+number).State, getState(t, restarted, formatStoredKey(number)).State)
 		}
+	}
+}
+
+// storeDirtyEntries has the effect of the eviction of every entry.
+func storeDirtyEntries(s *Store) { s.checkpointer.storeEntriesInChunks() }
+
+func TestCheckpointWritesAHotKeyAboutOnce(t *testing.T) {
+	const keyCount, roundCount = 100, 30
+	options := newManualOptions(vfs.NewMem())
+	s := openWithSmallCache(t, options.FS)
+	newVersion := func(round, index uint64) *protocol.Mutation {
+		commit := newCommit(round)
+		commit.State.Values[protocol.RegisterTags] = strings.Repeat("t", int(100-(round+index)%3*20))
+		return commit
+	}
+	for round := uint64(1); round <= roundCount; round++ {
+		for index := range uint64(keyCount) {
+			require.NoError(t, s.Submit(formatStoredKey(index), testPartition, newVersion(round, index), nil, nil))
+		}
+		waitForBarrier(t, s)
+		storeDirtyEntries(s)
+	}
+	require.NoError(t, s.Close())
+	require.Less(t, s.states.Committed.End, 4*s.states.Committed.LiveBytes)
+
+	s = openStore(t, options)
+	require.NoError(t, s.GetRecovery().Damage)
+	for index := range uint64(keyCount) {
+		require.Equal(t, newVersion(roundCount, index).State, getState(t, s, formatStoredKey(index)).State)
+	}
+}
+
+func TestScanFollowsARecordThatWasRewrittenAfterItsSnapshot(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	s := openWithSmallCache(t, options.FS)
+	require.NoError(t, s.Apply("key", testPartition, newCommit(1), nil))
+	storeDirtyEntries(s)
+	feed := s.snapshotFeed(testPartition, FilterAll, 0, 0, 1)
+	require.NoError(t, s.Apply("key", testPartition, newCommit(2), nil))
+	storeDirtyEntries(s)
+	for range 2 {
+		item, _, recordErr, err := s.readStoredItem(&feed.changes[0].stored)
+		require.NoError(t, errors.Join(recordErr, err))
+		require.Equal(t, newCommit(2).State, item.State.State)
+		// The second read is from the file.
+		require.NoError(t, s.Close())
+		s = openStore(t, options)
 	}
 }

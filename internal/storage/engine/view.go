@@ -137,9 +137,13 @@ func (s *Store) findState(key *Key, record *storedRecord, mayBlock bool) (*entry
 
 // readCandidates sets record to that of key among candidates.
 func (s *Store) readCandidates(key *Key, candidates []statelog.TableEntry, record *storedRecord, mayBlock bool) (hasUnlocked bool, _ error) {
+	var mode statelog.ReadMode
+	if mayBlock {
+		mode = statelog.ReadMayBlock
+	}
 	for index := range candidates {
 		record.tableEntry = candidates[index]
-		isFromFile, err := s.readStateRecord(record, mayBlock)
+		isFromFile, err := s.readStateRecord(record, mode)
 		hasUnlocked = hasUnlocked || isFromFile
 		if err != nil || record.Key == key.Name {
 			return hasUnlocked, err
@@ -150,7 +154,7 @@ func (s *Store) readCandidates(key *Key, candidates []statelog.TableEntry, recor
 }
 
 // readStateRecord reads the record of record.tableEntry, with the locking of statelog.Index.ReadRecord. It is valid while the caller holds Store.mutex.
-func (s *Store) readStateRecord(record *storedRecord, mayBlock bool) (isFromFile bool, err error) {
+func (s *Store) readStateRecord(record *storedRecord, mode statelog.ReadMode) (isFromFile bool, err error) {
 	c := &s.cache
 	var memory *[]byte
 	if last := len(c.readBuffers) - 1; last >= 0 {
@@ -158,7 +162,7 @@ func (s *Store) readStateRecord(record *storedRecord, mayBlock bool) (isFromFile
 	} else {
 		memory = new([]byte)
 	}
-	isFromFile, err = s.states.ReadRecord(&record.Record, &record.tableEntry, memory, mayBlock)
+	isFromFile, err = s.states.ReadRecord(&record.Record, &record.tableEntry, memory, mode)
 	c.readBuffers = append(c.readBuffers, memory)
 	if isFromFile && err == nil {
 		c.missCount++
@@ -184,7 +188,7 @@ func (s *Store) decodeState(record *storedRecord, state *protocol.KeyState, memo
 func (s *Store) readStoredItem(stored *statelog.TableEntry) (_ Item, _ statelog.Summary, readErr, err error) {
 	record, view := storedRecord{tableEntry: *stored}, new(ViewBuffer)
 	s.mutex.Lock()
-	if _, readErr = s.readStateRecord(&record, true); readErr != nil {
+	if _, readErr = s.readStateRecord(&record, statelog.ReadMayBlock|statelog.ReadOldEntry); readErr != nil {
 		s.mutex.Unlock()
 		return Item{}, statelog.Summary{}, readErr, nil
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ecstore/internal/protocol"
-	"ecstore/internal/storage/engine/logrecord"
 )
 
 // Each function of this file requires Index.mutex. Those that append a record change the table in the same step, so a replay of any
@@ -13,17 +12,29 @@ import (
 // maxRetainedBytes bounds a scratch buffer that is kept between its uses.
 const maxRetainedBytes = 16 << 10
 
+// PutOutcome says what PutState has done.
+type PutOutcome uint8
+
+const (
+	// PutPostponed has changed nothing.
+	PutPostponed PutOutcome = iota
+	// PutAppended has appended a record, unless the key was absent and still is.
+	PutAppended
+	// PutRewritten has reused the space of the previous record.
+	PutRewritten
+)
+
 // PutState makes state that of key, in place of previous, and returns the description of the new record. digest is the result of ComputeDigest.
-// Without mayWait it does nothing, and returns false, while a scan or a snapshot is reading the table.
-func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, digest uint64, previous *StoredState, mayWait bool) (_ StoredState, isStored bool) {
+// Without mayWait it does nothing, and returns PutPostponed, while a scan or a snapshot is reading the table.
+func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, digest uint64, previous *StoredState, mayWait bool) (StoredState, PutOutcome) {
 	if !summary.Exists() && !previous.Summary.Exists() {
-		return StoredState{Summary: *summary}, true
+		return StoredState{Summary: *summary}, PutAppended
 	}
 	t := key.Table
 	if mayWait {
 		t.mutex.Lock()
 	} else if !t.mutex.TryLock() {
-		return StoredState{}, false
+		return StoredState{}, PutPostponed
 	}
 	defer t.mutex.Unlock()
 	r := Record{Kind: KindRemoval, Key: key.Name}
@@ -34,11 +45,21 @@ func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, d
 	if !summary.Exists() {
 		x.appendRecord(&r)
 		t.removeEntry(key.GetFingerprint(), r.Replaced)
-		return StoredState{Summary: *summary}, true
+		return StoredState{Summary: *summary}, PutAppended
 	}
 	e := newTableEntry(key.GetFingerprint(), state, summary, digest)
 	r.Kind, r.Fragment, r.Value = KindPut, e.Fragment, AppendKeyState(x.valueBuffer[:0], x.Log.Boots, state, summary)
-	e.setRecord(x.appendRecord(&r))
+	var position int64
+	var length int
+	if index := t.findSequence(e.Fingerprint, r.Replaced); index >= 0 {
+		position, length = x.tryRewriteRecord(&t.slots[index], r)
+	}
+	outcome := PutRewritten
+	if length == 0 {
+		position, length = x.appendRecord(&r)
+		outcome = PutAppended
+	}
+	e.setRecord(position, length)
 	t.putEntry(&e, r.Replaced)
 	if !previous.Summary.Exists() || previous.Summary.Partition != summary.Partition {
 		x.addPartition(t, summary.Partition)
@@ -47,7 +68,7 @@ func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, d
 	if cap(r.Value) <= maxRetainedBytes {
 		x.valueBuffer = r.Value
 	}
-	return StoredState{*summary, r.GetLiveBytes()}, true
+	return StoredState{*summary, r.GetLiveBytes()}, outcome
 }
 
 // TryMoveFragment changes the address of the only fragment of key without its state, and returns the length of the record. It returns 0
@@ -73,9 +94,18 @@ func (x *Index) appendRecord(r *Record) (position int64, length int) {
 	return position, len(encoded)
 }
 
-// ReadRecord decodes the record of e into r, which aliases *memory. It releases Index.mutex while it reads a file, and then
-// returns isFromFile. Without mayBlock it may return ErrWouldBlock.
-func (x *Index) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool) (isFromFile bool, err error) {
+// ReadMode is a set of the flags below.
+type ReadMode uint8
+
+const (
+	// ReadMayBlock lets a read wait for the disk. Without it, the read may return ErrWouldBlock.
+	ReadMayBlock ReadMode = 1 << iota
+	// ReadOldEntry says that the table may have changed since it had the entry. The record can then be a later state of its key.
+	ReadOldEntry
+)
+
+// ReadRecord decodes the record of e into r, which aliases *memory. It releases Index.mutex while it reads a file, and then returns isFromFile.
+func (x *Index) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mode ReadMode) (isFromFile bool, err error) {
 	if cap(*memory) > maxRetainedBytes {
 		*memory = nil
 	}
@@ -83,14 +113,13 @@ func (x *Index) ReadRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bo
 	if position >= x.tail.end {
 		x.mutex.Unlock()
 		defer x.mutex.Lock()
-		return true, x.Log.readRecord(r, e, memory, mayBlock)
+		return true, x.Log.readRecord(r, e, memory, mode)
 	}
-	var header [logrecord.HeaderBytes]byte
-	x.tail.copyBytes(header[:], position)
-	length := int(min(int64(logrecord.GetLength(header[:])), x.tail.end-position))
+	length, _ := x.peekRecord(position)
+	length = int(min(int64(length), x.tail.end-position))
 	*memory = slices.Grow((*memory)[:0], length)[:length]
 	x.tail.copyBytes(*memory, position)
-	if isValid, err := r.decodePut(*memory, x.Log.Salt, e); isValid || err != nil {
+	if isValid, err := r.decodePut(*memory, x.Log.Salt, e, mode); isValid || err != nil {
 		return false, err
 	}
 	return false, newStateCorruption(position)

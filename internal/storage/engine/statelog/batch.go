@@ -1,9 +1,6 @@
 package statelog
 
-import (
-	"ecstore/internal/storage/engine/diskio"
-	"ecstore/internal/storage/engine/logrecord"
-)
+import "ecstore/internal/storage/engine/diskio"
 
 const (
 	// The state log is compacted while its garbage exceeds a fraction of its live bytes plus StateSlackBytes,
@@ -115,9 +112,9 @@ func (b *Batch) Seal() {
 	x := b.index
 	// Padding keeps the next write out of the blocks that hold committed records.
 	if length := uint32((x.tail.end - x.Committed.End) % diskio.BlockBytes); length != 0 {
-		const emptyPaddingBytes = logrecord.HeaderBytes + 2
-		x.appendRecord(&Record{Kind: KindPadding, Value: make([]byte, diskio.AlignToBlock(length+emptyPaddingBytes)-length-emptyPaddingBytes)})
+		x.appendRecord(new(newPadding(int(diskio.AlignToBlock(length+minPaddingBytes) - length))))
 	}
+	x.rewritableStart = x.tail.end
 	b.Next.End, b.Next.LiveBytes, b.uncommitted = x.tail.end, x.liveBytes, x.tail.cloneChunkList()
 	b.newBytes = b.Next.End - x.Committed.End - b.CopiedBytes
 }

@@ -28,6 +28,8 @@ type Index struct {
 	// Committed is changed only by the checkpointer, which may therefore read it without mutex.
 	Committed Range
 	tail      tail
+	// rewritableStart follows the records that a checkpoint or a snapshot has seen.
+	rewritableStart int64
 	// liveBytes is Range.LiveBytes at the end of tail.
 	liveBytes int64
 	// partitionTables has one table per partition, unless callers assign keys to partitions otherwise.
@@ -134,7 +136,7 @@ func (x *Index) GetDiskBytes() int64 {
 // and no other goroutine may use the index yet.
 func (x *Index) Load(committed Range, expectedKeyCount int64) error {
 	x.Committed, x.liveBytes = committed, committed.LiveBytes
-	x.tail.start, x.tail.end = committed.End, committed.End
+	x.tail.start, x.tail.end, x.rewritableStart = committed.End, committed.End, committed.End
 	if err := x.Log.Open(committed.End); err != nil {
 		return err
 	}

@@ -204,7 +204,8 @@ func FindFile(files []*stateFile, position int64) int {
 }
 
 // readRecord is Index.ReadRecord for a committed record.
-func (l *Log) readRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool) (err error) {
+func (l *Log) readRecord(r *Record, e *TableEntry, memory *[]byte, mode ReadMode) (err error) {
+	mayBlock := mode&ReadMayBlock != 0
 	files := l.GetFiles()
 	position := e.getPosition(files[0].Start)
 	f := files[FindFile(files, position)]
@@ -226,7 +227,7 @@ func (l *Log) readRecord(r *Record, e *TableEntry, memory *[]byte, mayBlock bool
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read the state log at position=%d: %w", position, err)
 	}
-	switch isValid, err := r.decodePut(data[:count], l.Salt, e); {
+	switch isValid, err := r.decodePut(data[:count], l.Salt, e, mode); {
 	case err != nil, isValid:
 		return err
 	case !mayBlock:

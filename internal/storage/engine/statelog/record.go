@@ -104,9 +104,13 @@ func (r *Record) Decode(data []byte, salt uint32) (length int, err error) {
 }
 
 // decodePut is Decode that reports whether data begins with the record of e.
-func (r *Record) decodePut(data []byte, salt uint32, e *TableEntry) (isValid bool, _ error) {
+func (r *Record) decodePut(data []byte, salt uint32, e *TableEntry, mode ReadMode) (isValid bool, _ error) {
 	length, err := r.Decode(data, salt)
-	return length != 0 && r.Kind == KindPut && r.getSequence() == e.GetSequence(), err
+	if length == 0 || r.Kind != KindPut {
+		return false, err
+	}
+	sequence := r.getSequence()
+	return sequence == e.GetSequence() || sequence > e.GetSequence() && mode&ReadOldEntry != 0, err
 }
 
 func appendAddress(data []byte, address FragmentAddress) []byte {

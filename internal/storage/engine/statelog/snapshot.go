@@ -81,6 +81,7 @@ func (x *Index) writeTables(file vfs.File, position int64, writeChunk chunkWrite
 		x.mutex.Lock()
 		t.mutex.RLock()
 		header := tableHeader{int64(index), x.tail.end, uint32(len(t.partitions)), uint32(t.homeCount), uint32(len(t.slots)), uint32(t.count)}
+		x.rewritableStart = x.tail.end
 		x.mutex.Unlock()
 		data = append(appendNative(appendNative(data, header), t.partitions), getSlotBytes(t.slots)...)
 		t.mutex.RUnlock()

@@ -85,6 +85,14 @@ func (t *tail) copyBytes(destination []byte, position int64) {
 	}
 }
 
+// overwriteBytes replaces the bytes from position on, which the tail must hold.
+func (t *tail) overwriteBytes(position int64, data []byte) {
+	for len(data) != 0 {
+		count := copy(t.getBytes(position), data)
+		position, data = position+int64(count), data[count:]
+	}
+}
+
 // prefetchBytes ignores a position that the tail does not hold.
 func (t *tail) prefetchBytes(position int64, byteCount int) {
 	if t.start <= position && position < t.end {
