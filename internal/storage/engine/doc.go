@@ -9,6 +9,8 @@
 // recycled once a checkpoint has recorded that nothing refers to it. docs/formats/disk.md describes the
 // files.
 //
+// With a flash directory, all of that is on flash, and compaction moves the large records to the segments of a second tier.
+//
 // The subpackages diskio, logrecord, indexdb and statelog implement the files. This package coordinates them, with one
 // type for each job: the committer, the checkpointer, the compactor, the capacityAccount, the watchdog and the opener.
 //

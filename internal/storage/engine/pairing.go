@@ -89,7 +89,7 @@ func (p *pairing) inspectFlash(requiredFormat format.Version) (err error) {
 	version, err := readFormat(p.data)
 	version = max(version, requiredFormat)
 	if err == nil && version < format.Version4 {
-		return fmt.Errorf("%w: a flash directory needs cluster version %d, and version=%d is in use; finalize the upgrade first", ErrPairing, format.Version4, version)
+		return fmt.Errorf("%w: a flash directory needs cluster version %d, and version=%d is in use; finish the upgrade first", ErrPairing, format.Version4, version)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 // Store is an open data directory. It owns the in-memory state of the keys, and one component for each job that
 // changes the files.
 //
-// The lock order is compactor.mutex, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
+// The lock order is scrubMutex or the mutex of one compactor, FragmentReader.mutex, committer.applyMutex, capacityAccount.mutex,
 // Store.mutex, and then the mutex of a key table or of the queue. Only applyMutex is held during completions, and only the mutexes
 // of the compactor and of the capacityAccount are held during I/O. Every request takes Store.mutex, so no holder may take long.
 type Store struct {
