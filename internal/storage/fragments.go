@@ -14,13 +14,16 @@ import (
 // readFragments moves the fragments of e.unread into the reply. An unreadable one is left out: the
 // report about the key is still a valid vote, and the coordinator has 13 other fragments.
 func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool) {
-	if len(e.unverified) > 0 && !mayBlock {
-		return protocol.StatusOK, false
-	}
-	for i := range e.unverified {
-		if err := e.server.store.VerifyFragment(e.request.Key, &e.unverified[i]); err != nil {
-			e.omitUnverified(&e.unverified[i], err)
+	for len(e.unverified) > 0 {
+		last := len(e.unverified) - 1
+		fragment := &e.unverified[last]
+		if e.switchWorkers(fragment) || !mayBlock {
+			return protocol.StatusOK, false
 		}
+		if err := e.server.store.VerifyFragment(e.request.Key, fragment); err != nil {
+			e.omitUnverified(fragment, err)
+		}
+		e.unverified = e.unverified[:last]
 	}
 	for len(e.unread) > 0 {
 		last := len(e.unread) - 1
@@ -53,8 +56,8 @@ func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (dat
 		}
 		return nil, s.streams.addFragment(getStreamTenant(e.call.Lane(), key), e.request.Fetch.Stream, fragmentID{fragment.Version, fragment.Index}, reader)
 	}
-	if workers := s.selectWorkers(fragment); workers != e.workers {
-		e.workers, mayBlock = workers, false
+	if e.switchWorkers(fragment) {
+		mayBlock = false
 	}
 	// A non-blocking read that misses the page cache starts the I/O anyway, so on a busy disk it would bypass the queue.
 	if !mayBlock && (e.workers.isDiskBusy.Load() || e.call.GetFaults().IsDiskSlow()) {

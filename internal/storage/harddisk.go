@@ -13,3 +13,10 @@ func (s *Server) selectWorkers(fragment *protocol.Fragment) *workerPool {
 	}
 	return s.workers
 }
+
+// switchWorkers selects the pool for fragment, and reports whether that is another one. The current worker must then not block.
+func (e *exchange) switchWorkers(fragment *protocol.Fragment) (isSwitched bool) {
+	previous := e.workers
+	e.workers = e.server.selectWorkers(fragment)
+	return e.workers != previous
+}

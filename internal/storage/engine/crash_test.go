@@ -37,6 +37,8 @@ type crashRecorder struct {
 	random       *rand.Rand
 	acknowledged int
 	images       []crashImage
+	// addsSyncedImage takes a second image each time, without any unsynced data.
+	addsSyncedImage bool
 }
 
 func (r *crashRecorder) wrap(fileSystem *vfs.MemFS) vfs.FS {
@@ -46,6 +48,9 @@ func (r *crashRecorder) wrap(fileSystem *vfs.MemFS) vfs.FS {
 			defer r.mutex.Unlock()
 			config := vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 50, 100}[r.random.IntN(4)], RNG: r.random}
 			r.images = append(r.images, crashImage{fileSystem.CrashClone(config), r.acknowledged, operation})
+			if r.addsSyncedImage && config.UnsyncedDataPercent != 0 {
+				r.images = append(r.images, crashImage{cloneSynced(fileSystem), r.acknowledged, operation})
+			}
 		}
 		return nil
 	}))

@@ -34,7 +34,7 @@ func createUnpairedStore(t *testing.T) (*vfs.MemFS, *model) {
 
 // recordOpen returns an image before each change of the file system by the Open of a store with a flash directory.
 func recordOpen(t *testing.T, fileSystem *vfs.MemFS) []crashImage {
-	recorder := &crashRecorder{random: rand.New(rand.NewPCG(5, 5))}
+	recorder := &crashRecorder{random: rand.New(rand.NewPCG(5, 5)), addsSyncedImage: true}
 	s := openStoppedStore(t, newFlashOptions(t, recorder.wrap(fileSystem)))
 	images := recorder.acknowledge()
 	require.NoError(t, s.Close())

@@ -47,6 +47,9 @@ type Node struct {
 	ID     protocol.NodeID
 	Faults *fault.Injector
 	FS     vfs.FS
+	// FlashDirectory and FlashQuotaBytes are the engine.Options of the next Start.
+	FlashDirectory  string
+	FlashQuotaBytes int64
 
 	cluster   *Cluster
 	transport *rpc.Server
@@ -108,9 +111,11 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 	n.Server, err = storage.Open(storage.Config{
 		Identity:       storage.Identity{ClusterID: "test", Node: n.ID},
 		PartitionCount: len(clusterMap.Partitions),
-		Store:          engine.Options{Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20},
-		Faults:         n.Faults,
-		GetWallTime:    n.getWallTime,
+		Store: engine.Options{
+			Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, FlashDirectory: n.FlashDirectory, FlashQuotaBytes: n.FlashQuotaBytes,
+		},
+		Faults:      n.Faults,
+		GetWallTime: n.getWallTime,
 	})
 	require.NoError(c.t, err)
 	n.PublishMap(clusterMap, replicaState)

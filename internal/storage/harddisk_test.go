@@ -1,0 +1,58 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/base/fault"
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+	"ecstore/internal/rpc/wire"
+)
+
+func TestReadsOfTheHardDiskLeaveTheWorkersOfTheTiles(t *testing.T) {
+	const stalledCount, inlineKey, tileKey = 100, "bucket/inline", "bucket/tile"
+	f := newFixture(t)
+	withKey := func(key string, request protocol.Request) protocol.Request {
+		request.Key = key
+		return request
+	}
+	f.writeVersion(1, newFragment(1, 100_000))
+	for key, size := range map[string]int{inlineKey: 50_000, tileKey: 1000} {
+		f.requireOK(withKey(key, newLand(1, 0, newFragment(1, size))))
+		f.requireOK(withKey(key, newCommit(1)))
+	}
+	f.Stop()
+	var hardDisk sync.RWMutex
+	f.FS = errorfs.Wrap(f.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, "store/") {
+			hardDisk.RLock()
+			defer hardDisk.RUnlock()
+		}
+		return nil
+	}))
+	f.FlashDirectory, f.FlashQuotaBytes = "flash", 64<<20
+	require.NoError(t, f.FS.MkdirAll(f.FlashDirectory, 0o700))
+	f.Start(protocol.ReplicaVoter)
+	require.Eventually(t, func() bool { return f.GetStatus().Flash.UnsortedDiskBytes == 0 }, 30*time.Second, time.Millisecond)
+	f.requireOK(newRead(fetchDurable))
+	// Every read of a fragment now needs a worker, as without a page cache.
+	f.Faults.SetSettings(fault.Settings{DiskLatencyMilliseconds: 1})
+	hardDisk.Lock()
+	defer hardDisk.Unlock()
+
+	for index := range stalledCount {
+		window := wire.AppendStreamWindow(nil, wire.StreamWindow{Stream: 1, Version: protocol.VersionID{1}, Length: 1000})
+		for _, message := range []rpc.Bytes{window, f.encodeRequest(withKey(inlineKey, newRead(fetchDurable)))} {
+			require.NoError(t, f.GetPeer().Call(rpc.LaneInteractive, message, rpc.ReceiverFunc(func(uint32, []byte, error) {}), 0))
+		}
+		reply := f.requireOK(withKey(tileKey, newRead(fetchDurable)))
+		require.Len(t, reply.Fragments, 1, fmt.Sprint("stalled_count=", 2*index))
+	}
+}
