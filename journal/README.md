@@ -86,6 +86,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Key states: a log and hash tables instead of Pebble](state-log.md): how a key's state is found with one read.
 - [A log for the fragments of a load](fragment-log.md): how a bulk load avoids compaction.
 - [Full disks](full-disks.md): how a full server can still delete.
+- [A flash tier beside a hard disk](flash-tier.md): how tiles take no seek on a server whose bytes are on a hard disk.
 - [A storage server under uniform load on 480,000 keys](cold-keys.md): what limited a server whose keys exceed its cache.
 - [Reads on a disk with 1,200 operations a second](congested-disk.md): how clients' reads get priority on a slow disk.
 - [A server with 47 million fragments](large-server.md): one server's share of the production data, with peers and repair.

@@ -1,0 +1,56 @@
+# A flash tier beside a hard disk
+
+## Problem
+
+Over 95% of the customer's bytes are in large layers, and SSDs for all of them cost three times as much as hard disks. A store on a hard disk alone spends its seeks on the smallest requests.
+On 14 emulated disks, 147 tile operations a second already kept the disks 37% busy, at 1.75 read seeks and 2.6 write seeks each. A 2 MB PUT took 16.8 seeks, because each of its rounds syncs 14 logs.
+
+## The emulator
+
+| Option | Result |
+|---|---|
+| Images served through FUSE, under loop devices and ext4 | The first prototype. It includes the real file system, but needs root, leaves mounts behind after a crash, and evicts the page cache only periodically. |
+| A wrapper of the engine's file calls | Chosen. It needs no privilege, so unit tests assert on its seek counts. It charges one more seek for the journal when a synced file has grown. |
+
+The two agree where they overlap. The prototype measured 144 GETs of 2 MB a second at 10 seeks, and the wrapper 144 to 147 at 10.5. Without flash, the wrapper is the milder one:
+it counts 16.8 seeks for a 2 MB PUT where ext4 took 26, although the rounds of a PUT have changed in between.
+
+## Design
+
+Everything lands on flash, and a move to the hard disk is a copy of compaction. That copy needs no log record and is durable with the next checkpoint, so the tiers add no new crash rule.
+
+| Question | Chosen | Rejected, without a measurement |
+|---|---|---|
+| Where does a large record land? | In the log on flash | On the hard disk directly. That saves flash writes, but each acknowledgement would wait for two seeks behind the queued reads. |
+| How does the mover find large records? | It scans each sealed log segment once, and the index remembers that. | A flag set by the committer, which needs a hook in the hottest path and another in the replay. A separate landing log, which needs a second sync per group. |
+| Who moves them? | A goroutine of its own | The compactor of the flash, as in the prototype. A stalled hard disk would then stop the compaction of tiles, and fill the flash. |
+| What if the hard disk is behind? | Large fragments are refused above a backlog of an eighth of the quota. | Refusing everything at a full quota, which lets the layers stop the tiles. |
+| What about the tiles of a converted store? | The same scan runs in the other direction, and moves them to flash. | Leaving them until they are overwritten, which the cold ones never are. |
+| Which records are large? | Those of blobs, and of objects above 256 KiB | A threshold of bytes alone. The short last piece of a blob and its composition record would stay on flash, and the loss of that device would damage nearly every large fragment. |
+| When do small records leave the flash? | Above two thirds of the quota | At 75%, as first planned. Their garbage of 20% and the backlog would then exceed the quota. |
+| How is a lost flash device told from an unmounted one? | The operator creates `REPLACE_FLASH`, which the start consumes. | A flag, which stays in a unit file. The file `REBUILD`, which an interrupted conversion can leave behind. |
+
+The conversion commits by a line in `FORMAT` that ba600c4 refuses; that release was started on a converted store, and changed no file. A flash directory is therefore refused below cluster version 4, where a rollback must remain possible.
+
+## Results
+
+RESULTS
+
+In a unit test with uniform overwrites, the hard disk is written 1.57 times per byte with a garbage share of 50%. With the 20% of an SSD, the test exceeds its limit of 2. Compaction keeps the 50% on an idle server too, because a trickle of
+overwrites would otherwise be copied about five times (arithmetic).
+
+A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The second fell into the first seconds after a conversion, and three servers lost their flash in between.
+The quota was 64 MiB, so that small records moved in both directions. The history of 114,186 operations had no violation, and all 6,000 objects ended with 14 fragments.
+
+## The scrub
+
+A scrub in key order takes 2.1 seeks per tile. Reading segments in order is simple, but a segment does not say which records are live, and damage can erase a record without a trace. The scrub therefore counts: it starts from the segment's live bytes,
+and subtracts each record that it verifies or that dies meanwhile. A remainder makes the segment a suspect, and only then are the keys searched. Comparing the totals afterwards would not do, because a record that dies during the scan can hide a lost one.
+A unit test requires at most one seek per segment.
+
+## What went wrong on the way
+
+- The first mover left the store "overloaded" for good on a full hard disk. Padding counted as garbage, so the disk never counted as full, and compaction could not free it. A hard disk is now also full when compaction has nothing left to do.
+- Compaction on flash can copy a large record before the mover has taken it. The record then stayed in an open segment, which the mover skips. A test found that only on an overloaded machine.
+- The reads of the hard disk got their own workers, but the verification of an unconfirmed version still ran on those of the tiles. The first test of that separation found it.
+- Ranges first reached only 553 to 706 a second with the disks 80% busy, and hedged reads were blamed. The load had four objects, and only 10 of an object's 14 disks have data. With 64 objects the disks are evenly busy.
