@@ -34,13 +34,19 @@ The conversion commits by a line in `FORMAT` that ba600c4 refuses; that release 
 
 ## Results
 
-RESULTS
+The [sizing page](../docs/operator/sizing.md#hard-disks) has the rates. With the block layout on both sides, the flash tier by itself changes these counts per operation:
+
+| Operation | Hard disk alone | With flash |
+|---|---|---|
+| Tile mix | 1.75 read seeks and 2.6 write seeks | None |
+| 2 MB PUT | 16.8 seeks | 0.7 |
+| 2 MB GET | 10.6 seeks | 10.5 |
 
 In a unit test with uniform overwrites, the hard disk is written 1.57 times per byte with a garbage share of 50%. With the 20% of an SSD, the test exceeds its limit of 2. Compaction keeps the 50% on an idle server too, because a trickle of
 overwrites would otherwise be copied about five times (arithmetic).
 
-A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The second fell into the first seconds after a conversion, and three servers lost their flash in between.
-The quota was 64 MiB, so that small records moved in both directions. The history of 114,186 operations had no violation, and all 6,000 objects ended with 14 fragments.
+A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The first preceded the conversion, the second fell into the moves that follow it, and three servers lost their flash before the fourth.
+The quota was 64 MiB, of which over 90% came to be used. The history of 114,186 operations had no violation, and all 6,000 objects ended with 14 fragments.
 
 ## The scrub
 
