@@ -15,7 +15,12 @@ type clientProbe struct{ startTime, pollInterval time.Duration }
 
 // pollClient reports whether the change may continue. If not, the next call is due after pollInterval. client may be nil.
 func (p *clientProbe) pollClient(client protocol.Client) (isAnswered bool) {
-	if client == nil || mutation.IsDisabled("a change waits for the probe of its client") || client.PollProbe(&p.startTime) {
+	isAnswered = client == nil || mutation.IsDisabled("a change waits for the probe of its client") || client.PollProbe(&p.startTime)
+	if !isAnswered && !p.isPending() {
+		// A client or a load balancer on the same machine has acknowledged the probe during its sending.
+		isAnswered = client.PollProbe(&p.startTime)
+	}
+	if isAnswered {
 		*p = clientProbe{}
 		return true
 	}

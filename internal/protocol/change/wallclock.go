@@ -1,7 +1,6 @@
 package change
 
 import (
-	"slices"
 	"time"
 
 	"ecstore/internal/base/mutation"
@@ -68,8 +67,12 @@ func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 	}
 	c.tagWatermarks.recordReply(reply)
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {
-		readings := append(c.readings[:c.sampled.Count()], reply.WallNanos)
-		slices.Sort(readings)
+		// The readings arrive nearly in order.
+		index := c.sampled.Count()
+		for ; index > 0 && c.readings[index-1] > reply.WallNanos; index-- {
+			c.readings[index] = c.readings[index-1]
+		}
+		c.readings[index] = reply.WallNanos
 		c.sampled.Add(slot)
 	}
 }
