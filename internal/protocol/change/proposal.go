@@ -1,9 +1,6 @@
 package change
 
 import (
-	"cmp"
-	"os"
-	"strconv"
 	"time"
 
 	"ecstore/internal/base/mutation"
@@ -19,15 +16,11 @@ const (
 	// maxProposalError is how far the data timestamp of a proposal may be from the servers' time in the replies. It protects
 	// only dates and expiry: the order of changes is right with any proposal.
 	maxProposalError = 750 * time.Millisecond
+	// tagProposalSlotCount slots get the proposal of a tag update, so that one late reply costs nothing.
+	tagProposalSlotCount = protocol.CommitQuorum + 1
 	// tagProposal marks the proposals of a change that lands nothing, except those of its Read.
 	tagProposal = quorum.TagLand
 )
-
-// tagProposalSlotCount slots get the proposal of a tag update.
-var tagProposalSlotCount = func() int {
-	count, _ := strconv.Atoi(os.Getenv("ECSTORE_TAG_PROPOSAL_SLOTS"))
-	return cmp.Or(count, protocol.CommitQuorum+1)
-}()
 
 // proposal is the progress of reserving a timestamp in the first round.
 type proposal struct {
