@@ -85,14 +85,21 @@ func TestTagReservationEndsWithItsConfirm(t *testing.T) {
 	require.Zero(t, f.getReservation())
 }
 
-func TestUnconfirmedTagReservationAndTheCeilingAreStored(t *testing.T) {
+func TestUnconfirmedTagReservationIsStored(t *testing.T) {
 	f := newFixture(t)
 	reserved := f.reserveTags(100)
 	require.Eventually(t, func() bool {
 		state, err := f.GetStore().GetState(testKey)
 		return err == nil && state.Consensus != nil
 	}, pollTimeout, pollInterval)
+	require.Equal(t, reserved, f.getReservation().Update)
+}
+
+func TestPlannedStopStoresTagReservationsAndLowersTheCeilingToTheWatermarks(t *testing.T) {
+	f := newFixture(t)
+	reserved := f.reserveTags(100)
+	f.publishView(func(view *protocol.Partition) { view.TagWatermark = 77 })
 	f.restart()
 	require.Equal(t, reserved, f.getReservation().Update)
-	require.Greater(t, f.GetBootTagCeiling(), uint64(100))
+	require.EqualValues(t, 77, f.GetBootTagCeiling())
 }

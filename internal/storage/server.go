@@ -109,11 +109,11 @@ func getInjectedError(faults *fault.Injector, operation engine.FileOperation) er
 // Close waits for running work and closes the store. The rpc.Server must have been closed.
 func (s *Server) Close() error {
 	s.copies.stop()
-	s.tags.stopSweeps()
 	s.joins.releases.Wait()
 	s.workers.close()
 	s.hardDiskWorkers.close()
 	s.streams.closeAll()
+	s.closeTagReservations()
 	return s.store.Close()
 }
 

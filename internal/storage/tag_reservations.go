@@ -50,7 +50,7 @@ func (k *tagKeeper) raiseCeiling(store *engine.Store, proposedNanos uint64) {
 		return
 	}
 	// Another proposal may have raised the ceiling since GetNextCeiling.
-	if nanos <= k.GetCeiling() || store.PutRecord(tagCeilingRecord, binary.LittleEndian.AppendUint64(nil, nanos), k) != nil {
+	if nanos <= k.GetCeiling() || putTagCeiling(store, nanos, k) != nil {
 		k.nextCeilingNanos.Store(0)
 	}
 }
@@ -64,11 +64,30 @@ func (k *tagKeeper) Complete(_ *protocol.KeyState, err error) engine.Flusher {
 	return nil
 }
 
-// stopSweeps returns once no sweep runs or will run.
-func (k *tagKeeper) stopSweeps() {
-	k.sweepMutex.Lock()
-	defer k.sweepMutex.Unlock()
-	k.isStopped = true
+// closeTagReservations follows the last request. It stores all reservations and lowers the ceiling to the watermarks of the views,
+// so a planned stop of a whole partition leaves no watermark. A failure only keeps the ceiling, as a crash does.
+func (s *Server) closeTagReservations() {
+	s.tags.sweepMutex.Lock()
+	defer s.tags.sweepMutex.Unlock()
+	s.tags.isStopped = true
+	var nanos uint64
+	for id := range protocol.PartitionID(len(s.partitions.views)) {
+		if view := s.GetPartition(id); view != nil {
+			nanos = max(nanos, view.TagWatermark)
+		}
+	}
+	// Until a partition votes, some views may not have been loaded.
+	if _, voterCount := s.partitions.getCounts(); voterCount == 0 || nanos >= s.tags.GetCeiling() {
+		return
+	}
+	if s.StoreTagReservations(func(*protocol.TagReservation) bool { return true }) == nil {
+		waiter := engine.NewWaiter()
+		_ = waiter.Wait(putTagCeiling(s.store, nanos, waiter))
+	}
+}
+
+func putTagCeiling(store *engine.Store, nanos uint64, completion engine.Completion) error {
+	return store.PutRecord(tagCeilingRecord, binary.LittleEndian.AppendUint64(nil, nanos), completion)
 }
 
 // GetBootTagCeiling returns the tag ceiling that was on the disk when the server started.

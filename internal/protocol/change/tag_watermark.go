@@ -7,7 +7,7 @@ import (
 
 // ErrLostReservation fails a change that depends on the metadata while a slot without a vote may have the marker of a tag
 // update whose reservations were lost in a restart of most of the partition.
-const ErrLostReservation protocol.Refusal = "the servers of the key have restarted together since its tags were written, and not all 14 are up and have caught up"
+const ErrLostReservation protocol.Refusal = "the servers of the key have crashed together since its tags were written, and not all 14 are up and have caught up"
 
 // tagWatermarks summarizes Reply.TagWatermark in the replies of one step.
 type tagWatermarks struct{ voterNanos, otherNanos uint64 }
