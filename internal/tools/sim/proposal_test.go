@@ -64,6 +64,8 @@ func TestUncontendedChangesTakeTwoRounds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runProposalScript(t, func(s *script) {
 				s.stop(stopped)
+				// A real proxy marks a server as slow when it loses the connection.
+				s.forEachHolder(stopped, func(holder *server) { s.proxies[0].slow.put(&holder.process, true) })
 				for _, kind := range []requestKind{requestPut, requestUpdateTags, requestDelete} {
 					require.True(s.t, s.change(0, kind).isProposalKept, "%v", kind)
 				}
