@@ -111,8 +111,15 @@ func AppendUvarint(buffer []byte, value uint64) []byte { return binary.AppendUva
 
 // ReadUvarint reverses AppendUvarint.
 func (r *Reader) ReadUvarint() uint64 {
-	if r.offset < uint(len(r.data)) && r.data[r.offset] <= maxOneByteVarint {
-		return uint64(r.ReadUint8())
+	// Most varints have at most nine bytes, which cannot overflow.
+	const maxShift = 56
+	for value, shift, offset := uint64(0), uint(0), r.offset; offset < uint(len(r.data)) && shift <= maxShift; shift, offset = shift+7, offset+1 {
+		next := r.data[offset]
+		value |= uint64(next&maxOneByteVarint) << (shift & 63)
+		if next <= maxOneByteVarint {
+			r.offset = offset + 1
+			return value
+		}
 	}
 	value, length := binary.Uvarint(r.getUnread())
 	if length <= 0 {

@@ -51,7 +51,8 @@ func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, d
 	r.Kind, r.Fragment, r.Value = KindPut, e.Fragment, AppendKeyState(x.valueBuffer[:0], x.Log.Boots, state, summary)
 	var position int64
 	var length int
-	if index := t.findSequence(e.Fingerprint, r.Replaced); index >= 0 {
+	index := t.findSequence(e.Fingerprint, r.Replaced)
+	if index >= 0 {
 		position, length = x.tryRewriteRecord(&t.slots[index], r)
 	}
 	outcome := PutRewritten
@@ -60,7 +61,7 @@ func (x *Index) PutState(key *Key, state *protocol.KeyState, summary *Summary, d
 		outcome = PutAppended
 	}
 	e.setRecord(position, length)
-	t.putEntry(&e, r.Replaced)
+	t.putEntryAt(index, &e)
 	if !previous.Summary.Exists() || previous.Summary.Partition != summary.Partition {
 		x.addPartition(t, summary.Partition)
 	}

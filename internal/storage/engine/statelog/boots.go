@@ -51,14 +51,25 @@ func (t *BootTable) AssignCode(boot protocol.BootID) uint32 {
 	return code
 }
 
+// getHint relies on boot IDs being random, except for their lowest bit.
+func (t *BootTable) getHint(boot protocol.BootID) *atomic.Uint32 {
+	return &t.hints[boot>>1%(1<<bootHintBits)]
+}
+
+// findCachedCode takes a result of GetBoots, and returns 0 unless the hint of boot has its code.
+func (t *BootTable) findCachedCode(boots []protocol.BootID, boot protocol.BootID) uint32 {
+	if code := t.getHint(boot).Load(); uint(code-1) < uint(len(boots)) && boots[code-1] == boot {
+		return code
+	}
+	return 0
+}
+
 // appendBoot appends the code of boot together with one flag of the caller.
 func (t *BootTable) appendBoot(buffer []byte, boot protocol.BootID, flag bool) []byte {
-	// Boot IDs are random, except for their lowest bit.
-	hint := &t.hints[boot>>1%(1<<bootHintBits)]
-	code := hint.Load()
-	if code == 0 || t.GetBoots()[code-1] != boot {
+	code := t.findCachedCode(t.GetBoots(), boot)
+	if code == 0 {
 		code = t.AssignCode(boot)
-		hint.Store(code)
+		t.getHint(boot).Store(code)
 	}
 	buffer = codec.AppendUvarint(buffer, uint64(code)<<1|uint64(diskio.PackFlag(flag, 1)))
 	if code == 0 {

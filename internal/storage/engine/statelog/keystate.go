@@ -92,8 +92,13 @@ func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) 
 		}
 	}
 	buffer = diskformat.AppendSlotSet(buffer, present)
+	known := boots.GetBoots()
 	for index := range present.All() {
 		holder := marker.Holders[index]
+		if code := boots.findCachedCode(known, holder.Boot); code != 0 && holder.Slot == index {
+			buffer = codec.AppendUvarint(buffer, uint64(code)<<1)
+			continue
+		}
 		buffer = boots.appendBoot(buffer, holder.Boot, holder.Slot != index)
 		if holder.Slot != index {
 			buffer = append(buffer, byte(holder.Slot))

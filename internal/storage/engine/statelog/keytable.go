@@ -145,7 +145,12 @@ func (t *KeyTable) insert(e *TableEntry) {
 
 // putEntry overwrites the entry with the sequence replaced, or adds e if there is none.
 func (t *KeyTable) putEntry(e *TableEntry, replaced Sequence) {
-	if index := t.findSequence(e.Fingerprint, replaced); index >= 0 {
+	t.putEntryAt(t.findSequence(e.Fingerprint, replaced), e)
+}
+
+// putEntryAt takes a result of findSequence.
+func (t *KeyTable) putEntryAt(index int, e *TableEntry) {
+	if index >= 0 {
 		t.setSlot(index, e)
 	} else {
 		t.insert(e)

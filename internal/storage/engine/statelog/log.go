@@ -193,9 +193,18 @@ func (l *Log) appendRecords(source *tail, committed Range) (err error) {
 	}
 	last := files[len(files)-1]
 	defer l.Monitor.EndCall(l.Monitor.BeginCall())
-	return diskio.CopyAndSync(last.File, committed.End-last.Start, source.end-committed.End, StateChunkBytes, func(chunk []byte, index int64) {
-		source.copyBytes(chunk, committed.End+index)
-	})
+	// Each chunk has its own sync, so that the sync of a group commit never waits for more than one.
+	memory := make([]byte, min(source.end-committed.End, StateChunkBytes))
+	for position := committed.End; position < source.end; {
+		offset := position - last.Start
+		chunk := memory[:min(source.end-position, StateChunkBytes-offset%StateChunkBytes)]
+		source.copyBytes(chunk, position)
+		if err := diskio.WriteAndSync(last.File, chunk, offset, StateChunkBytes); err != nil {
+			return err
+		}
+		position += int64(len(chunk))
+	}
+	return nil
 }
 
 // FindFile returns the index of the file that contains position, or -1.
