@@ -29,11 +29,11 @@ func (c *cluster) checkFinalState() {
 		c.counters.add("end: too few disks left to require convergence")
 		c.runUntil(4*timing.Deadline, nil)
 	} else {
-		c.overwriteUnreadableKeys()
+		c.overwriteUnreadableKeys(c.keys)
 		isIdle := c.runUntilIdle()
 		// A move that was planned before the healing can still remove the fifth vote against a fenced version.
-		if slices.ContainsFunc(c.keys, c.hasUndecidableFence) {
-			c.overwriteUnreadableKeys()
+		if fenced := slices.DeleteFunc(slices.Clone(c.keys), func(k *key) bool { return !c.hasUndecidableFence(k) }); len(fenced) > 0 {
+			c.overwriteUnreadableKeys(fenced)
 			isIdle = c.runUntilIdle()
 		}
 		c.checkConvergence(isIdle)
@@ -56,11 +56,11 @@ func (c *cluster) checkFinalState() {
 
 // overwriteUnreadableKeys requires that a new write repairs a key that has lost too many fragments,
 // whose reclaimed tombstone can no longer be proved, or whose fenced version may be committed.
-func (c *cluster) overwriteUnreadableKeys() {
-	if c.hasReachedStaleLimit || slices.ContainsFunc(c.keys, func(k *key) bool { return k.mayBeUnreadable || c.hasUndecidableFence(k) }) {
+func (c *cluster) overwriteUnreadableKeys(keys []*key) {
+	if c.hasReachedStaleLimit || slices.ContainsFunc(keys, func(k *key) bool { return k.mayBeUnreadable || c.hasUndecidableFence(k) }) {
 		c.runUntil(6*timing.Deadline, nil)
 	}
-	for _, k := range c.keys {
+	for _, k := range keys {
 		isFenced := c.hasUndecidableFence(k)
 		if !k.mayBeUnreadable && !isFenced && (!c.hasReachedStaleLimit || !c.hasDeletedMarker(k)) {
 			continue

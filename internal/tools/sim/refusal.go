@@ -60,7 +60,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 	case reason != "":
 	case (hasFailedMidway || c.hasEpochChangedSince(r.started)) && (r.kind.isRead() || r.kind.isUpdate()) && !r.hadAnotherRound():
 		reason = reasonFaultInRead
-	case errors.Is(r.err, protocol.ErrDeadline) && r.driver.hasLostLatePing():
+	case errors.Is(r.err, protocol.ErrDeadline) && (r.kind.isRead() || r.kind.isUpdate()) && r.driver.hasLostLatePing():
 		reason = reasonFaultInRead
 	case r.hasSpentBudgetOn((*call).isFirstToFormerHolder, spareRequestCount+1) && c.needsUnfinishedVersion(r, reachable):
 		reason = reasonSearchBudget
