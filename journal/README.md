@@ -96,6 +96,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Shedding load](admission.md): the first rules for queues and refusals in the proxy.
 - [One rule for floods, uploads and listings](isolation.md): how one bucket is kept from slowing down the others.
 - [A limit on writes beside viewers](rerender.md): how viewers get their tiles during a re-render of their bucket.
+- [One limit on floods, set by the viewers' latency](flood-control.md): the rule that replaced those three.
 - [Server queues and the hedge budget](hedge-budget.md): why hedges kept a cluster overloaded after a burst.
 - [Reads on a network with jitter](jitter.md): when spare votes lower the latency.
 - [Slow clients](slow-clients.md): how stalled transfers are kept from holding the buffers.

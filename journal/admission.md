@@ -1,6 +1,6 @@
 # Shedding load
 
-The rules for floods, uploads and listings below have been replaced: see [isolation.md](isolation.md).
+The rules for floods, uploads and listings below have been replaced: see [isolation.md](isolation.md), and then [flood-control.md](flood-control.md).
 
 ## Problem
 

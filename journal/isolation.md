@@ -1,5 +1,7 @@
 # One rule for floods, uploads and listings
 
+These rules and their tests have been replaced: see [flood-control.md](flood-control.md).
+
 ## Problem
 
 [admission.md](admission.md) ended with three mechanisms: a flood detector with probes, a pacer for uploads and one for listings. Each left cases open.

@@ -1,5 +1,7 @@
 # A limit on writes beside viewers
 
+These rules and their tests have been replaced: see [flood-control.md](flood-control.md).
+
 ## Problem
 
 Viewers read 20,000 tiles a second, and a renderer offered 70,000 PUTs a second to the same bucket on 4,096 connections. In 12 s, 44,598 of the 240,000 GETs were refused.

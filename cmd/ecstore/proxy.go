@@ -82,7 +82,7 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	})
 	heap.WatchHeadroom(ctx, store.AdjustCache)
 	config.Store, config.ShedEarly, config.PaceRefusal, config.PaceListing = store, store.ShedEarly, store.PaceRefusal, store.PaceListing
-	config.Catalog, config.Registerer = p.control, p.metrics
+	config.PaceDownload, config.Catalog, config.Registerer = store.PaceDownload, p.control, p.metrics
 	config.Feeds = changefeed.NewService(changefeed.Config{
 		Name: p.name, Store: store, Catalog: p.control, Host: changefeed.NewHost(cluster, p.faults.Now), Timing: cluster.GetTiming(),
 		PartitionCount: len(p.control.GetMap().Partitions), Logger: slog.Default(), Registerer: p.metrics,

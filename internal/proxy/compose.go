@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/base/admission"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -24,9 +23,6 @@ const maxSourceReads = 64
 // Compose implements object.Store.
 func (p *Proxy) Compose(request object.ComposeRequest) error {
 	condition := convertCondition(request.Condition)
-	if err := p.operations.waitForAdmission(request.Key, admission.PriorityBulk, maxUploadCost); err != nil {
-		return err
-	}
 	joiner, err := p.newPartJoiner(&request)
 	if err != nil {
 		return err
@@ -54,13 +50,13 @@ func (p *Proxy) ConfirmCompose(recordKey string) error {
 }
 
 func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*change.UploadRecord) error) error {
-	permit, err := p.admitWrite(recordKey)
+	ticket, err := p.admitWrite(recordKey)
 	if err != nil {
 		return err
 	}
-	releasePermit := sync.OnceFunc(func() { p.operations.release(permit) })
-	defer releasePermit()
-	record := p.newUploadRecord(object.GetPlacementKey(recordKey), client, releasePermit)
+	finishTicket := sync.OnceFunc(ticket.Finish)
+	defer finishTicket()
+	record := p.newUploadRecord(object.GetPlacementKey(recordKey), client, finishTicket)
 	record.RecordKey = recordKey
 	return classifyError(change(&record))
 }

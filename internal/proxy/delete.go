@@ -9,11 +9,11 @@ import (
 
 // Delete implements object.Store.
 func (p *Proxy) Delete(key string, client object.Client) error {
-	permit, err := p.admitWrite(key)
+	ticket, err := p.admitWrite(key)
 	if err != nil {
 		return err
 	}
-	defer p.operations.release(permit)
+	defer ticket.Finish()
 	run, operation := &coordinator.Run{}, &change.Delete{}
 	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getOrigin(client))
 	err = run.Execute(operation)
@@ -24,11 +24,11 @@ func (p *Proxy) Delete(key string, client object.Client) error {
 // DeleteIf implements object.Store.
 func (p *Proxy) DeleteIf(key string, condition object.Condition, client object.Client) error {
 	converted := convertCondition(&condition)
-	permit, err := p.admitWrite(key)
+	ticket, err := p.admitWrite(key)
 	if err != nil {
 		return err
 	}
-	defer p.operations.release(permit)
+	defer ticket.Finish()
 	defer p.conditionalQueue.enter(key)()
 	run := new(coordinator.Run)
 	options := change.WriteOptions{Version: generateVersionID(), Origin: p.getOrigin(client), Condition: converted}

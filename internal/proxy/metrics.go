@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
 )
 
@@ -35,10 +36,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func registerLimiterMetrics(registerer prometheus.Registerer, limiter *operationLimiter) {
+func registerLimiterMetrics(registerer prometheus.Registerer, limiter *admission.Limiter) {
 	addGauge := func(name, help string, getValue func() int64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("ecstore_proxy_operation_limit", "The limit on operations in progress, in reads. It falls while the cluster is congested.", limiter.reads.GetCapacity)
-	addGauge("ecstore_proxy_waiting_operations", "Operations that wait for admission.", limiter.getWaiterCount)
+	addGauge("ecstore_proxy_operation_limit", "The limit on the running operations of floods, in reads. It falls while they delay other requests.", limiter.GetCapacity)
+	addGauge("ecstore_proxy_waiting_operations", "Operations that wait for admission.", limiter.GetWaiterCount)
 }

@@ -26,7 +26,7 @@ type pendingGet struct {
 	roundMember
 	proxy   *Proxy
 	request object.GetRequest
-	permit  operationPermit
+	ticket  admission.Ticket
 	// call is set from the start of the read to stepFinishRead.
 	call *readCall
 }
@@ -67,7 +67,7 @@ func (g *pendingGet) Complete(err error) {
 func (g *pendingGet) Advance(result *object.Object) (isDone bool, err error) {
 	p := g.proxy
 	if g.step == stepAdmit {
-		if g.permit, err = p.operations.acquire(admission.Request{Tenant: object.GetTenant(g.request.Key)}); err != nil {
+		if g.ticket, err = p.admitRead(g.request.Key); err != nil {
 			g.recycle()
 			return true, err
 		}
@@ -79,7 +79,7 @@ func (g *pendingGet) Advance(result *object.Object) (isDone bool, err error) {
 			g.endRound()
 		}
 		if !isWaiting {
-			p.operations.release(g.permit)
+			g.ticket.Finish()
 			g.recycle()
 		}
 	}()
@@ -90,7 +90,7 @@ func (g *pendingGet) Advance(result *object.Object) (isDone bool, err error) {
 	}
 	*result, err = g.result, g.err
 	p.spareVotes.observeRequests(result.BackendRequests)
-	chargeRead(g.permit.ticket, &g.request, result)
+	chargeRead(g.ticket, &g.request, result)
 	if len(result.Bytes.GetBytes()) > transfer.MaxUnbudgetedResponse {
 		err = p.inlineBudget.GetAccount(g.request.Key, admission.PriorityInteractive).AdmitResponse(result)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -65,7 +66,7 @@ type Proxy struct {
 
 	streamBudget, inlineBudget *transfer.Budget
 	assemblyBudget             *transfer.AssemblyBudget
-	operations                 *operationLimiter
+	limiter                    *admission.Limiter
 	fetches                    *fetchLimiter
 	readSharer                 readSharer
 	putSharer, tagSharer       sharer
@@ -91,9 +92,9 @@ func New(config Config) *Proxy {
 		p.stripes = transfer.NewStripeCache(p.cache)
 	}
 	p.assemblyBudget = transfer.NewAssemblyBudget(assemblyMemory, config.SpoolDirectory)
-	p.operations = newOperationLimiter(p.cluster.GetReadLatency, p.cluster.ReportOverload)
+	p.limiter = admission.NewLimiter(p.cluster.ReportOverload)
 	p.fetches = newFetchLimiter(p.cluster.GetTiming().Deadline)
-	registerLimiterMetrics(config.Registerer, p.operations)
+	registerLimiterMetrics(config.Registerer, p.limiter)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(p.cluster)
 	}

@@ -57,22 +57,12 @@ func (p *Proxy) writeVersion(
 	marker := options.Marker
 	budget, body := p.inlineBudget, request.Body
 	if !transfer.IsInline(marker) {
-		budget, body = p.streamBudget, &pacedBody{Reader: body, limiter: p.operations, key: request.Key, client: request.Client, pendingBytes: marker.Size}
-		if err := p.operations.waitForAdmission(request.Key, admission.PriorityBulk, min(marker.Size/bytesPerCost, maxUploadCost)); err != nil {
-			return object.Info{}, err
-		}
+		budget, body = p.streamBudget, &pacedBody{Reader: body, proxy: p, key: request.Key, client: request.Client, pendingBytes: marker.Size}
 	} else if marker.Size > maxInteractiveUpload {
 		// A lane of its own does not help where all connections share one queue of the network.
-		if err := p.operations.paceFlow(request.Key, admission.PriorityBulk, writeCost+marker.Size/bytesPerCost, request.Client); err != nil {
+		if err := p.paceFlow(request.Key, admission.PriorityBulk, admission.WriteCost+marker.Size/bytesPerCost, request.Client); err != nil {
 			return object.Info{}, err
 		}
-	} else {
-		// An upload waits for its flow before it takes memory.
-		ticket, err := p.operations.enterInteractiveFlow(object.GetTenant(request.Key), writeCost+marker.Size/bytesPerCost)
-		if err != nil {
-			return object.Info{}, err
-		}
-		defer ticket.Finish()
 	}
 	if budget.IsUnderPressure() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
@@ -123,10 +113,11 @@ func (p *Proxy) attemptWrite(
 	pieceNodes, err := p.receiveBody(call, request, &options)
 	// An upload takes its share of the operations only now, because its client may have been slow.
 	if err == nil && transfer.IsInline(marker) {
-		permit := p.buildWriteRequest(request.Key)
-		err = p.operations.acquireCapacity(permit)
+		var ticket admission.Ticket
+		ticket, err = p.admitWrite(request.Key)
 		if err == nil {
-			defer p.operations.releaseCapacity(permit)
+			defer ticket.Finish()
+			ticket.AddCost(marker.Size / bytesPerCost)
 		}
 	}
 	if err == nil && completeOptions != nil {

@@ -25,11 +25,11 @@ func (c *updateCall) Recycle() { updateCalls.Put(c) }
 
 // UpdateTags implements object.Store.
 func (p *Proxy) UpdateTags(key, tags string, client object.Client) error {
-	permit, err := p.admitWrite(key)
+	ticket, err := p.admitWrite(key)
 	if err != nil {
 		return err
 	}
-	defer p.operations.release(permit)
+	defer ticket.Finish()
 	return p.tagSharer.shareChange(key, client, func(client object.Client) error { return p.executeTagUpdate(key, tags, client) })
 }
 
@@ -54,11 +54,11 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 
 // UpdateMetadata implements object.Store.
 func (p *Proxy) UpdateMetadata(request object.MetadataRequest) (object.Info, error) {
-	permit, err := p.admitWrite(request.Key)
+	ticket, err := p.admitWrite(request.Key)
 	if err != nil {
 		return object.Info{}, err
 	}
-	defer p.operations.release(permit)
+	defer ticket.Finish()
 	selfCopy := change.SelfCopy{
 		Key: request.Key, AdvanceDate: request.AdvanceDate, IsAmendment: request.IsAmendment, KeepsAge: request.KeepsAge,
 		Tags: request.Tags, ChecksumRegister: request.ChecksumRegister,

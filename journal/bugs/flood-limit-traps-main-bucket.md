@@ -23,3 +23,6 @@ An attempt denied a usual rate to a new flow with a backlog beside viewers witho
 
 **A flood soon after the viewers.** One that began 5 s after viewers with 200 reads a second was never limited: they had 167 ms instead of 10. Their usual rate needed 9 s to reach the fixed threshold of 50, and the flood's overtook it.
 A tenth of their current rate now suffices, which takes 3.4 s at any rate. The cost is that a main bucket which reaches a new proxy that much later, with a backlog, yields too. The test is `TestFloodSoonAfterTheViewersIsLimited`.
+
+**Closed** by [a new limit on floods](../flood-control.md). It limits the busiest bucket too, but pauses it first, which shows a lag for what it is. The tests are `TestFloodOfTheBusiestBucketIsLimited`,
+`TestFloodThatPrecedesTheViewersIsLimited` and `TestNewProxyDoesNotLimitALoadWithAConstantLatency`. The cost is that a closed loop of the main bucket yields to a small bucket's viewers.

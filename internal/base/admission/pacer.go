@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// pacingTimeout bounds the wait of a request that has not started.
-	pacingTimeout = 5 * time.Second
-	// maxPacingCredit is the unused time that a pacer makes up for, since timers fire late and requests arrive in batches.
-	maxPacingCredit = 10 * time.Millisecond
-)
+// maxPacingCredit is the unused time that a pacer makes up for, since timers fire late and requests arrive in batches.
+const maxPacingCredit = 10 * time.Millisecond
 
 // pacer spaces requests evenly by their cost, with the generic cell rate algorithm. A request that need not wait takes no lock.
 type pacer struct {
@@ -23,32 +19,20 @@ type pacer struct {
 	turn chan struct{}
 }
 
-func newPacer(rate int64) *pacer {
-	p := &pacer{epoch: time.Now(), turn: make(chan struct{}, 1)}
-	p.rate.Store(rate)
-	return p
-}
+func newPacer() *pacer { return &pacer{epoch: time.Now(), turn: make(chan struct{}, 1)} }
 
 func (p *pacer) hasWaiters() bool { return len(p.turn) > 0 }
 
-// waitForAdmission cannot fail if request.HasStarted is set and client, which may be nil, stays. Only the oldest waiter checks its
+// waitForAdmission cannot fail if client, which may be nil, stays. Only the oldest waiter checks its
 // client: one that has left is not charged, so those behind it follow at once.
-func (p *pacer) waitForAdmission(request Request, client Client) error {
-	if !p.hasWaiters() && p.tryStart(request.getCost()) == 0 {
+func (p *pacer) waitForAdmission(cost int64, client Client) error {
+	if !p.hasWaiters() && p.tryStart(cost) == 0 {
 		return nil
 	}
-	var timeout <-chan time.Time
-	if !request.HasStarted {
-		timeout = time.After(pacingTimeout)
-	}
-	select {
-	case p.turn <- struct{}{}:
-	case <-timeout:
-		return ErrExpired
-	}
+	p.turn <- struct{}{}
 	defer func() { <-p.turn }()
 	for client == nil || !client.IsCanceled() {
-		delay := p.tryStart(request.getCost())
+		delay := p.tryStart(cost)
 		if delay == 0 {
 			return nil
 		}

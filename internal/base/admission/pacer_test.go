@@ -16,14 +16,15 @@ func (c leavingClient) IsCanceled() bool { return time.Now().After(c.departure) 
 
 func TestWaitersWhoseClientsHaveLeftDelayNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, start, request := newPacer(1), time.Now(), Request{HasStarted: true}
-		require.NoError(t, p.waitForAdmission(request, nil))
+		p, start := newPacer(), time.Now()
+		p.rate.Store(1)
+		require.NoError(t, p.waitForAdmission(1, nil))
 		var waiters sync.WaitGroup
 		for range 100 {
-			waiters.Go(func() { assert.ErrorIs(t, p.waitForAdmission(request, leavingClient{start}), ErrExpired) })
+			waiters.Go(func() { assert.ErrorIs(t, p.waitForAdmission(1, leavingClient{start}), ErrExpired) })
 		}
 		synctest.Wait()
-		require.NoError(t, p.waitForAdmission(request, leavingClient{start.Add(time.Hour)}))
+		require.NoError(t, p.waitForAdmission(1, leavingClient{start.Add(time.Hour)}))
 		waiters.Wait()
 		require.Equal(t, time.Second, time.Since(start))
 	})

@@ -28,6 +28,8 @@ type Queue[T any] struct {
 	// flows also has the empty flows that were recently used or shed.
 	flows       map[flowID]*flow[T]
 	nextCleanup time.Time
+	// sheddingStart is the time before which no flow is shed.
+	sheddingStart time.Time
 }
 
 type flowID struct {
@@ -188,7 +190,7 @@ func (q *Queue[T]) shedIfDelayed(f *flow[T], limit time.Duration, minLength int,
 	if f.detectGrowth(q.policy.Interval/growthStepCount, now) {
 		f.drainEnd = now.Add(drainIntervalCount * q.policy.Interval)
 	}
-	if delay <= limit || !q.isLong(f, minLength) && !now.Before(f.drainEnd) || !q.isStanding(f, now) {
+	if delay <= limit || !q.isLong(f, minLength) && !now.Before(f.drainEnd) || now.Before(q.sheddingStart) || !q.isStanding(f, now) {
 		return false
 	}
 	f.sheddingEnd = now.Add(max(q.policy.Interval, q.policy.Memory))

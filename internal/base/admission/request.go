@@ -7,7 +7,7 @@
 //     and only if that queue is long or keeps growing.
 //
 // Queue has the rules, without locks or clocks. Semaphore applies them to goroutines that wait.
-// journal/admission.md has the measurements. Isolator keeps queues from forming where this process cannot order them.
+// journal/admission.md has the measurements. Limiter keeps queues from forming where this process cannot order them.
 package admission
 
 import (

@@ -117,6 +117,30 @@ func (s *Semaphore) ShouldShed(request Request) bool {
 	return s.waiters.ShouldShed(request, time.Now())
 }
 
+// admitBeyondCapacity admits up to count waiters with priority, whatever the capacity is.
+func (s *Semaphore) admitBeyondCapacity(priority Priority, count int) {
+	s.mutex.Lock()
+	now := time.Now()
+	defer s.dispatchAndUnlock(now)
+	for range count {
+		if f := s.waiters.selectFlow(now, func(request *Request) bool { return request.Priority == priority }); f != nil {
+			request := &f.entries[0].request
+			s.total.used.Add(request.getCost())
+			s.addToShares(request, request.getCost())
+			s.waiters.serveFlow(f) <- nil
+		}
+	}
+}
+
+// postponeShedding keeps all flows from being shed before startTime.
+func (s *Semaphore) postponeShedding(startTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if startTime.After(s.waiters.sheddingStart) {
+		s.waiters.sheddingStart = startTime
+	}
+}
+
 // SetCapacity replaces Config.Capacity. Holders keep what they have.
 func (s *Semaphore) SetCapacity(capacity int64) {
 	s.capacity.Store(capacity)

@@ -221,6 +221,8 @@ func (r *request) sendObject(result *object.Object, v *version, selected byteRan
 		r.SendHead(status, selected.length)
 	case selected.length == 0:
 		r.Send(status, nil)
+	case result.Body != nil && r.config.PaceDownload != nil:
+		return r.streamRange(status, r.config.PaceDownload(r.bucketName, result.Body), selected)
 	case result.Body != nil:
 		return r.streamRange(status, result.Body, selected)
 	case int64(len(result.Bytes.GetBytes())) != v.size:

@@ -43,6 +43,8 @@ type Config struct {
 	PaceListing func(bucketName string, client object.Client) error
 	// Feeds is nil in a server that answers the calls of the change feed with 501.
 	Feeds *changefeed.Service
+	// PaceDownload, if not nil, wraps the streamed body of a GET, and may delay its bytes.
+	PaceDownload func(bucketName string, body object.Body) object.Body
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
