@@ -18,6 +18,20 @@ func (n *Node) observeReplyQueue(class trafficClass, latency, now time.Duration)
 	}
 }
 
+// observeExpiredFragment follows a fragment that has arrived after the deadline of its read. If that continues, the link carries
+// only replies that nobody waits for, and every new read would time out behind them. A pause of either process causes
+// such fragments too, but all at once.
+func (n *Node) observeExpiredFragment(now time.Duration) {
+	deadline := n.cluster.config.Timing.Deadline
+	switch age := now - time.Duration(n.expiredFragmentTime.Load()); {
+	case age > deadline:
+		n.expiredFragmentTime.Store(int64(now))
+	case age > deadline/5:
+		n.expiredFragmentTime.Store(0)
+		n.Peer.DiscardBacklog(rpc.LaneInteractive)
+	}
+}
+
 // HasFetchBacklog reports whether a read of key needs a server whose fragments are arriving, but late.
 func (c *Cluster) HasFetchBacklog(key string) bool {
 	now := int64(getUptime())

@@ -31,6 +31,8 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *proto
 		latency = max(latency, shedLatency)
 	case len(reply.Fragments) == 0 || len(reply.Fragments[0].Data) == 0:
 		class = classRead
+	case latency > r.cluster.config.Timing.Deadline:
+		r.Nodes[slot].observeExpiredFragment(r.now)
 	}
 	r.Nodes[slot].observeReplyQueue(class, latency, r.now)
 	r.answered[class].Add(slot)

@@ -51,6 +51,8 @@ type Node struct {
 	diskScore atomic.Int32
 	// fetchBacklogEnd is the uptime until which the server counts for Cluster.HasFetchBacklog.
 	fetchBacklogEnd atomic.Int64
+	// expiredFragmentTime is the uptime of the first of the recent calls of observeExpiredFragment.
+	expiredFragmentTime atomic.Int64
 
 	pings, diskProbes probeSchedule
 	latencies         [trafficClassCount]serverLatency

@@ -40,7 +40,7 @@ func TestKnownIssuePieceOutlastsTheDeadline(t *testing.T) {
 }
 
 // getAfterBurst lets clientCount clients each read an uncached tile at 20 Mbit/s. It returns the error of one
-// further read, 10 s after the last answer.
+// further read, 4 s after the last answer, which must take under a second.
 func getAfterBurst(t *testing.T, clientCount int) error {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	p, body := newCachingProxy(cluster, 0), generateBody(600<<10)
@@ -63,16 +63,16 @@ func getAfterBurst(t *testing.T, clientCount int) error {
 		clients.Go(func() { getTile(index) })
 	}
 	clients.Wait()
-	time.Sleep(10 * time.Second)
+	time.Sleep(4 * time.Second)
+	startTime := time.Now()
+	defer func() { assert.Less(t, time.Since(startTime), time.Second) }()
 	return getTile(0)
 }
 
-// The link still carries the replies to the reads that have timed out.
-func TestKnownIssueRefusalsOutlastABurst(t *testing.T) {
+// The replies to the reads that have timed out would occupy the link for half a minute.
+func TestRefusalsEndSoonAfterABurst(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		require.NoError(t, getAfterBurst(t, 2))
-		err := getAfterBurst(t, 60)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
-		require.ErrorIs(t, err, object.ErrUnavailable)
+		require.NoError(t, getAfterBurst(t, 60))
 	})
 }

@@ -1,5 +1,7 @@
 package rpc
 
+import "fmt"
+
 // CountUnsentBytes returns the bytes of lane that wait for room on the network. It makes a system call.
 func (p *Peer) CountUnsentBytes(lane Lane) int {
 	channel := p.loadChannel(lane)
@@ -18,4 +20,12 @@ func (p *Peer) CountUnsentBytes(lane Lane) int {
 	}
 	count, _ := socket.CountUnsent() // A closed socket has no backlog.
 	return count
+}
+
+// DiscardBacklog closes the connection of lane, and so discards the replies that queue in its socket and in the server.
+// The outstanding calls fail with ErrConnectionLost, and the next call dials again.
+func (p *Peer) DiscardBacklog(lane Lane) {
+	if channel := p.loadChannel(lane); channel != nil {
+		channel.connection.closeLink(fmt.Errorf("%w: the replies of node_id=%d arrive after their deadlines", ErrConnectionLost, p.id))
+	}
 }

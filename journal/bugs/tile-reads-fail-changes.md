@@ -22,6 +22,8 @@ A first version started it at any fragment that took 3 s. That would have thrott
 
 **Cost.** The first burst is shed instead of waiting, because nothing has measured the link before it. With 64 closed-loop clients, no read succeeded in the second 10 s, while the queued replies drained, and 19 to 29 in each later 10 s.
 
-**Open.** That drain is an outage after a burst (`TestKnownIssueRefusalsOutlastABurst`). Ending it takes a window before the first timeout, or servers that drop queued replies after their deadline. Neither was tried.
+**The drain** was an outage after a burst: after 60 reads of 600 KiB at 20 Mbit/s, a single read still failed 10 s after the last answer. A server cannot drop replies that are already in its socket,
+and a window before the first timeout would cost every read. The proxy now closes a connection on which fragments have kept arriving after their deadline for a second, which discards both socket buffers.
+The live calls on that connection fail too, but they were queued behind those replies.
 
-**Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`.
+**Tests.** `TestTileReadsOnASaturatedLinkSucceedOrAreShed`, `TestFetchLimitFollowsTheLink`, `TestRefusalsEndSoonAfterABurst`.
