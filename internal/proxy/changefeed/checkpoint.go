@@ -48,7 +48,7 @@ type logBounds struct {
 func (c *checkpoint) findLog(feedID string) (_ logBounds, exists bool) {
 	index := slices.IndexFunc(c.logs, func(bounds logBounds) bool { return bounds.feedID == feedID })
 	if index < 0 {
-		return logBounds{feedID: feedID}, false
+		return logBounds{}, false
 	}
 	return c.logs[index], true
 }

@@ -45,10 +45,10 @@ func (c *Cursor) raiseWatermark(shard int, watermarkNanos uint64) {
 
 // String returns the text that clients get. It has a checksum, because a damaged cursor could otherwise skip events.
 func (c *Cursor) String() string {
-	lowest := slices.Min(c.watermarkMillis[:])
-	data := codec.AppendUvarint(codec.AppendString([]byte{recordFormat}, c.feedID), uint64(lowest))
+	lowestNext, lowestMillis := slices.Min(c.next[:]), slices.Min(c.watermarkMillis[:])
+	data := codec.AppendUvarint(codec.AppendUvarint(codec.AppendString([]byte{recordFormat}, c.feedID), lowestNext), uint64(lowestMillis))
 	for shard := range ShardCount {
-		data = codec.AppendUvarint(codec.AppendUvarint(data, c.next[shard]), uint64(c.watermarkMillis[shard]-lowest))
+		data = codec.AppendUvarint(codec.AppendUvarint(data, c.next[shard]-lowestNext), uint64(c.watermarkMillis[shard]-lowestMillis))
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
@@ -65,9 +65,9 @@ func parseCursor(text, feedID string) (*Cursor, error) {
 	r := codec.NewReader(data[:length])
 	checkFormat(&r)
 	c := &Cursor{feedID: r.ReadString(maxFeedIDLength)}
-	lowest := r.ReadBounded("watermark", maxMillis)
+	lowestNext, lowestMillis := r.ReadUvarint(), r.ReadBounded("watermark", maxMillis)
 	for shard := range ShardCount {
-		c.next[shard], c.watermarkMillis[shard] = r.ReadUvarint(), int64(lowest+r.ReadBounded("watermark", maxMillis))
+		c.next[shard], c.watermarkMillis[shard] = lowestNext+r.ReadUvarint(), int64(lowestMillis+r.ReadBounded("watermark", maxMillis))
 	}
 	switch {
 	case r.Finish() != nil:

@@ -34,7 +34,10 @@ type owner struct {
 	logs atomic.Pointer[[]*shardLog]
 	// watermarkNanos is that of the latest committed round.
 	watermarkNanos uint64
-	nextCheckpoint time.Time
+	// storedTime is when the latest successful write of the checkpoint began.
+	storedTime time.Time
+	// isCheckpointUrgent says that a request may be waiting for the start of a feed, or that a gap has expired the cursors.
+	isCheckpointUrgent bool
 }
 
 // shardLog is the segments of one feed in one shard. The numbers have the meaning that they have in logBounds.
@@ -49,6 +52,14 @@ type shardLog struct {
 	isEndKnown bool
 }
 
+func newShardLog(bounds logBounds) *shardLog {
+	log := &shardLog{feedID: bounds.feedID}
+	log.deleted.Store(bounds.deleted)
+	log.first.Store(bounds.first)
+	log.next.Store(bounds.next)
+	return log
+}
+
 // runOwner returns when ctx ends, or when another proxy owns the shard.
 func (s *shard) runOwner(ctx context.Context, stored *checkpoint) {
 	o := s.newOwner(stored)
@@ -56,7 +67,7 @@ func (s *shard) runOwner(ctx context.Context, stored *checkpoint) {
 	if stored.exists {
 		claim.Matches = func(current object.Info) bool { return current.Version == stored.version }
 	}
-	if err := o.storeCheckpoint(s.service.token, claim); err != nil {
+	if _, err := o.storeCheckpoint(s.service.token, claim); err != nil {
 		if !isConflict(err) {
 			s.logFailure(err)
 		}
@@ -76,7 +87,7 @@ func (s *shard) runOwner(ctx context.Context, stored *checkpoint) {
 		return
 	}
 	// Without this write, the successor would wait for takeoverTimeout.
-	if err := o.storeCheckpoint("", o.buildOwnerCondition()); err != nil && !isConflict(err) {
+	if _, err := o.storeCheckpoint("", o.buildOwnerCondition()); err != nil && !isConflict(err) {
 		s.logFailure(err)
 	}
 	if feeds := s.service.feeds.Load(); len(feeds.buckets) == 0 && feeds.catalogSequence > o.feeds.catalogSequence {
@@ -103,11 +114,7 @@ func (s *shard) newOwner(stored *checkpoint) *owner {
 	}
 	var logs []*shardLog
 	for _, bounds := range stored.logs {
-		log := &shardLog{feedID: bounds.feedID}
-		log.deleted.Store(bounds.deleted)
-		log.first.Store(bounds.first)
-		log.next.Store(bounds.next)
-		logs = append(logs, log)
+		logs = append(logs, newShardLog(bounds))
 	}
 	o := &owner{shard: s, reader: feed.NewReader(s.service.Host, s.service.Timing, partitions), watermarkNanos: watermarkNanos}
 	o.logs.Store(&logs)
@@ -115,14 +122,16 @@ func (s *shard) newOwner(stored *checkpoint) *owner {
 	return o
 }
 
-// adoptFeeds makes a checkpoint due if a feed is new, because the request that enables it waits for that.
 func (o *owner) adoptFeeds(feeds *feedSet) {
 	previous, logs := *o.logs.Load(), make([]*shardLog, len(feeds.buckets))
 	for index, bucket := range feeds.buckets {
 		if previousIndex := slices.IndexFunc(previous, func(log *shardLog) bool { return log.feedID == bucket.Feed.ID }); previousIndex >= 0 {
 			logs[index] = previous[previousIndex]
 		} else {
-			logs[index], o.nextCheckpoint = &shardLog{feedID: bucket.Feed.ID}, time.Time{}
+			// A checkpoint can also lack a feed because it was lost with its disks. The numbers therefore begin at the present
+			// millisecond, above those of any earlier log, so that the cursors of that log expire.
+			start := o.service.Host.GetWallNanos() / uint64(time.Millisecond)
+			logs[index], o.isCheckpointUrgent = newShardLog(logBounds{bucket.Feed.ID, start, start, start}), true
 		}
 		logs[index].retention.Store(int64(bucket.Feed.GetRetention()))
 	}
@@ -133,8 +142,12 @@ func (o *owner) adoptFeeds(feeds *feedSet) {
 
 // runRounds returns true when ctx ends, and false when the shard has another owner.
 func (o *owner) runRounds(ctx context.Context) (isOwner bool) {
-	for hasBacklog, isStarted := false, false; ; {
+	for hasBacklog := false; ; {
 		started := time.Now()
+		// After a pause or an outage, a round would only repeat the events of a successor.
+		if started.Sub(o.storedTime) >= takeoverTimeout && !o.renewCheckpoint() {
+			return false
+		}
 		if feeds := o.service.feeds.Load(); feeds != o.feeds && feeds.catalogSequence >= o.feeds.catalogSequence && len(feeds.buckets) > 0 {
 			o.adoptFeeds(feeds)
 		}
@@ -142,21 +155,13 @@ func (o *owner) runRounds(ctx context.Context) (isOwner bool) {
 		if err != nil {
 			o.logFailure(err)
 		}
-		hasBacklog = err == nil && round.HasMore
-		// A conflict shows that another proxy has appended a segment, and the checkpoint decides which of the two continues.
-		if !time.Now().Before(o.nextCheckpoint) || isConflict(err) || err == nil && (round.HasGap || !isStarted && round.WatermarkNanos != 0) {
-			err := o.storeCheckpoint(o.service.token, o.buildOwnerCondition())
-			if isConflict(err) {
-				return false
-			} else if err != nil {
-				o.logFailure(err)
-			} else {
-				stored := o.latest.Load()
-				isStarted = stored.watermarkNanos != 0
-				o.reader.HoldTombstones(stored.partitions)
-			}
+		// A conflict can mean that another proxy has appended a segment, and the checkpoint decides which of the two continues.
+		isDue := o.isCheckpointUrgent || isConflict(err) || time.Since(o.storedTime) >= checkpointInterval
+		if isDue && !o.renewCheckpoint() {
+			return false
 		}
 		interval := roundInterval
+		hasBacklog = err == nil && round.HasMore
 		if hasBacklog {
 			interval = minRoundInterval
 		}
@@ -164,6 +169,18 @@ func (o *owner) runRounds(ctx context.Context) (isOwner bool) {
 			return true
 		}
 	}
+}
+
+// renewCheckpoint returns false if the shard has another owner.
+func (o *owner) renewCheckpoint() (mayBeOwner bool) {
+	stored, err := o.storeCheckpoint(o.service.token, o.buildOwnerCondition())
+	if err == nil {
+		o.isCheckpointUrgent = false
+		o.reader.HoldTombstones(stored.partitions)
+	} else if !isConflict(err) {
+		o.logFailure(err)
+	}
+	return !isConflict(err)
 }
 
 // runRound commits a round only if all its segments are stored. Each of them is created with the number that was free
@@ -198,7 +215,8 @@ func (o *owner) runRound(hasBacklog bool) (*feed.Round, error) {
 		return nil, err
 	}
 	o.reader.Commit(round)
-	o.watermarkNanos = round.WatermarkNanos
+	hasJustStarted := o.watermarkNanos == 0 && round.WatermarkNanos != 0
+	o.watermarkNanos, o.isCheckpointUrgent = round.WatermarkNanos, o.isCheckpointUrgent || hasJustStarted || round.HasGap
 	if round.HasGap {
 		o.service.metrics.gaps.Inc()
 		o.service.Logger.Error("servers have reclaimed tombstones that the change feed had not read; all cursors have expired", "shard", o.index)
@@ -274,7 +292,7 @@ func (o *owner) buildOwnerCondition() *object.Condition {
 	return &object.Condition{Matches: func(current object.Info) bool { return current.Attributes == o.service.token }}
 }
 
-func (o *owner) storeCheckpoint(token string, condition *object.Condition) error {
+func (o *owner) storeCheckpoint(token string, condition *object.Condition) (*checkpoint, error) {
 	started, logs := time.Now(), *o.logs.Load()
 	next := &checkpoint{exists: true, owner: token, catalogSequence: o.feeds.catalogSequence, watermarkNanos: o.watermarkNanos, partitions: o.reader.GetCheckpoints()}
 	for _, log := range logs {
@@ -286,12 +304,12 @@ func (o *owner) storeCheckpoint(token string, condition *object.Condition) error
 		Finish: func(uint64) (string, error) { return token, nil },
 	})
 	if err != nil {
-		return fmt.Errorf("store the checkpoint of shard %d: %w", o.index, err)
+		return nil, fmt.Errorf("store the checkpoint of shard %d: %w", o.index, err)
 	}
-	next.version, o.nextCheckpoint = info.Version, started.Add(checkpointInterval)
+	next.version, o.storedTime = info.Version, started
 	o.latest.Store(&cachedCheckpoint{next, started})
 	for index, log := range logs {
 		log.storedFirst.Store(next.logs[index].first)
 	}
-	return nil
+	return next, nil
 }
