@@ -78,6 +78,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Authorization](authorization.md): how requests map to permissions.
 - [Bucket deletion](bucket-deletion.md): how no write to a deleted bucket is acknowledged.
 - [Usage per bucket](bucket-usage.md): how objects are counted without a listing.
+- [The change feed](change-feed.md): how every change is found in the servers' lists, and how a lost deletion is noticed.
 - [Lifecycle rules](lifecycle.md): how expiry spares an object that has just changed.
 
 ## Storage engine

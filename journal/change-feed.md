@@ -1,0 +1,66 @@
+# The change feed
+
+## Problem
+
+Nothing told users which tiles had changed. A CDN served an overwritten tile until it expired, and a backup had to read every object. `mc watch` failed with "signature does not match".
+The feed had to miss nothing, add no round and no fsync to a write, cost the main job at most 5%, and have a lag of at most 2 s at the 99th percentile.
+
+## Where the events come from
+
+| Option | Result |
+|---|---|
+| The proxy of a write queues its event | Not built. A crash between the commit and the queue loses the event, and so does a failed write that repair commits later. A durable intent before the commit costs every write a synced round |
+| Each storage server logs its changes | Not built. It stores every event 14 times, on disks that can be lost or rolled back, and a server does not know which states are committed |
+| **A reader follows the lists that catch-up already uses** | Chosen. Writes are unchanged. The price is that events are states, so changes within a second are merged |
+
+## The invariant of a cursor
+
+The first design came from a model of one partition. It read an unconfirmed key until a deadline had passed, and then dropped it, on the grounds that a later commit would confirm the record and so list it again. Positions had to age
+for a deadline before they became cursors. The model found no miss in 20,000 schedules.
+
+That design has a hole, which was found by reasoning and which the model could not show, because its repair confirmed a key on all servers at one instant. A write-back commits a failed write without changing the servers that already have its marker, and its
+confirms can be lost or arrive in any order. A confirm can then reach the servers that are not sources, their sampled positions pass it, and the sources change before it reaches the others.
+
+The built invariant speaks only of confirmed records. A new source lists its unconfirmed records from the backlog, and the reader asks for them until they are decided. That needs no deadline and no clock.
+`TestFeedFindsALateCommitOnOtherServers` and `TestFeedFindsAnUnconfirmedWriteBeforeItsCursor` require its two halves.
+
+## Events in order
+
+The first design logged any confirmed state of any source, and left the order to the consumer's sequencer. `mc mirror --watch --remove` has no use for a sequencer: an old tombstone from a lagging source would make it delete a live object.
+
+| Option | Result |
+|---|---|
+| Read every key that not all five sources list | Not built. With one lagging source, that is every key of its partitions |
+| **Ask the five sources for those keys in one message each, and read only what remains** | Chosen. Each event is then current, so the events of a key never go back |
+
+The query waits 100 ms, which has a second use. A landed fragment changes a record, so a scan during a PUT lists the old version. Without the wait, each such PUT would also report its predecessor as created.
+
+## Noticing a lost deletion
+
+| Option | Result |
+|---|---|
+| A server compares the cursor with its last reclaimed sequence, as for catch-up | Rejected. A server that only learns of a reclaim in catch-up raises that sequence to its end. After a power failure during first writes, all 14 can do so, and every cursor would expire without a loss |
+| The age of the checkpoint, since no tombstone is reclaimed within an hour | Rejected. After a restart of all processes only wall clocks know that age, and an outage of an hour would expire the cursors |
+| A hold on each server's disk | Rejected. It is a new stored element, and a wiped disk loses it anyway |
+| **Compare reclaimed timestamps, and keep the hold in memory** | Chosen. Timestamps mean the same on every disk, and catch-up already carries them |
+
+## The log
+
+A segment is created conditionally, which costs four round trips, but makes the log its own fence. No lease is needed, and a paused owner can only repeat events.
+
+One log for all feeds would have saved writes. But a consumer of a small bucket would have read the events of the largest one, and the longest retention would have applied to all. The scans and the checkpoint are shared, and the logs are not.
+
+The segment numbers first began at 0. A checkpoint that is lost with its disks would then have restarted them, and a cursor beyond the new end would have waited in silence while its watermark advanced. A log now begins at the present millisecond.
+
+## Purging a cache
+
+Open-source nginx cannot purge an entry, so the example uses Varnish. Its `return (purge)` skips a fetch that is still waiting for its response. If that fetch has read the old version, the cache keeps it for the whole lifetime.
+`testPurgeDuringAFetch` shows that. The configuration instead gives the purge an ordinary lookup that cannot hit, which waits for the fetch.
+
+## The signature of mc
+
+`mc watch` repeats the parameter `events`. Signature Version 4 sorts the values of a repeated parameter, and minio-go does not. The verifier now tries that form after the standard one.
+
+## Evidence
+
+The simulator ran 59,679 seeds with a feed without a violation, and a script requires each of the 17 rules.
