@@ -41,11 +41,14 @@ func TestGenerateArchive(t *testing.T) {
 	g.putLifecycle()
 	g.writeObjects("checkpointed/")
 	g.putObject(publicPrefix+"tile", 100)
+	g.putObject("two blocks", (erasure.MaxBlockStripes+1)*erasure.MaxStripeLength+1)
+	g.putObject("one stripe", 300<<10)
 	for _, key := range []string{"later/overwritten", "later/tagged", "later/deleted"} {
 		g.putObject(key, 2000)
 	}
 	g.openUpload("open upload")
 	g.CopyRunToken = sendCopyRunRequest(t, cluster, http.MethodPost)
+	g.storeFeedCursor(cluster)
 	g.withdrawAccess(cluster)
 	// The moves to a new server leave votes on the holders, and further epochs in the map.
 	cluster.RunCommand("dev", "add-node")

@@ -33,6 +33,8 @@ type manifest struct {
 	ConditionalKeys []string
 	// CopyRunToken is that of the newest copy run, from version 4.
 	CopyRunToken string
+	// FeedCursor is stored as feedCursorName in the feed of the bucket, from version 4.
+	FeedCursor string
 }
 
 // expectedObject has the body of generateBody(Seed, Size).

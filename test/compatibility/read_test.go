@@ -94,6 +94,9 @@ func TestClusterServesEveryObject(t *testing.T) {
 		if expected.CopyRunToken != "" {
 			require.Equal(t, expected.CopyRunToken, sendCopyRunRequest(t, cluster, http.MethodGet))
 		}
+		if expected.FeedCursor != "" {
+			requireFeed(t, cluster, &expected)
+		}
 		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
 			response, err := http.Head(cluster.Endpoints[0] + "/" + bucket + "/" + key)
 			require.NoError(t, err)

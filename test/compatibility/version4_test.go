@@ -20,6 +20,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster/devclustertest"
+	"ecstore/internal/tools/feedclient"
 )
 
 const copyRunHeader = "X-Ecstore-Copy-Run"
@@ -109,4 +110,38 @@ func (u *upgrade) requireReleaseRefusesMember(name string) {
 	require.Contains(u.t, string(output), "ca.pem")
 	require.True(u.t, maps.Equal(before, readDirectoryTree(u.t, database)), "the release changed directory=%q", database)
 	u.Restart(name)
+}
+
+const feedCursorName = "archive"
+
+func openFeed(t *testing.T, cluster *devclustertest.Cluster) *feedclient.Client {
+	options := cluster.NewS3Client(0).Options()
+	credentials, err := options.Credentials.Retrieve(t.Context())
+	require.NoError(t, err)
+	feed, err := feedclient.Open(cluster.Endpoints[0]+"/"+bucket, options.Region, credentials)
+	require.NoError(t, err)
+	return feed
+}
+
+// storeFeedCursor enables the feed, whose segments and checkpoints then cover the later changes.
+func (g *generator) storeFeedCursor(cluster *devclustertest.Cluster) {
+	feed := openFeed(g.t, cluster)
+	require.NoError(g.t, feed.Enable(g.t.Context(), 0))
+	page, err := feed.ReadPage(g.t.Context(), "now", "", 0)
+	require.NoError(g.t, err)
+	require.NoError(g.t, feed.StoreCursor(g.t.Context(), feedCursorName, page.Cursor))
+	g.FeedCursor = page.Cursor
+}
+
+// requireFeed does not read from the stored cursor, because its events expire with the age of the archive.
+func requireFeed(t *testing.T, cluster *devclustertest.Cluster, expected *manifest) {
+	feed := openFeed(t, cluster)
+	cursor, err := feed.LoadCursor(t.Context(), feedCursorName)
+	require.NoError(t, err)
+	require.Equal(t, expected.FeedCursor, cursor)
+	startTime := time.Now()
+	cluster.WaitUntil("the feed has resumed from its checkpoints", func() bool {
+		status, err := feed.GetStatus(t.Context())
+		return err == nil && status.Watermark.After(startTime)
+	})
 }
