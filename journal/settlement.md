@@ -15,7 +15,7 @@ All begin with a C that has succeeded while F was undecided.
 | C always sorts above the reservation | A hidden F can be read between the check and the commit |
 | Settle F, and leave C directly after B | Linearizability would need nothing further. But a disk that returns with F at any later time would replace an acknowledged C, unless reads kept the rules of fences. |
 | **Settle F, and sort C above it** | Chosen. [The rules](../docs/design/conditional-writes.md#failed-changes) |
-| A writer that has sent no marker withdraws its reservation | Not built. A server keeps only the highest reservation, so the withdrawal would also hide an earlier failed change. |
+| A writer that has sent no marker withdraws its reservation | Not built. A server keeps only the highest reservation, so the withdrawal would also hide an earlier failed change. A PUT [does it now](two-rounds.md#the-reservation-of-a-put). |
 
 A prototype in the simulator took one prepare, and required boots and reservations that were two deadlines old. Two prepares need only one deadline, which halves the refusal. They need no condition on the
 boots either: a voter has waited a deadline since its start, so every write-back of a marker that it has lost has ended before the second prepare is sent.
