@@ -6,7 +6,8 @@ import "sync/atomic"
 // slots at once, as they would after their first replies.
 const contendedStreakLength = 2
 
-// overwriteStreak counts the latest consecutive reads of a key that met a version other than the cached one.
+// overwriteStreak counts the latest consecutive reads of a key that met a version other than the cached one, and
+// that five votes did not decide.
 type overwriteStreak struct{ length atomic.Int32 }
 
 func (s *overwriteStreak) isContended() bool {

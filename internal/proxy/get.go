@@ -72,6 +72,7 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object, ma
 	if err != nil {
 		return err
 	}
+	defer call.run.Release()
 	return p.finishRead(call, request, nil, call.run.Execute(&call.read), result, marker)
 }
 
@@ -109,15 +110,15 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	return call, nil
 }
 
-// finishRead releases call, whose read has ended with err. It fills in result and, unless it is nil, marker.
+// finishRead follows the read of call, which has ended with err, and must be followed by the Release of its run.
+// It fills in result and, unless it is nil, marker.
 func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *overwriteStreak, err error, result *object.Object, marker *protocol.Marker) error {
-	defer call.run.Release()
 	defer call.releaseResources()
 	p.observeRead(call, result)
 
 	state := call.read.Result()
 	if err == nil {
-		streak.observeRead(state.ID.Version != call.cachedVersion || call.read.GetVersionCount() > 1)
+		streak.observeRead(state.ID.Version != call.cachedVersion && !call.read.HasAgreement() || call.read.GetVersionCount() > 1)
 		if !request.MetadataOnly {
 			p.getCopyPolicy(request).observeRead(call)
 		}

@@ -97,7 +97,7 @@ func (g *pendingGet) Advance(result *object.Object) (isDone bool, err error) {
 	return true, err
 }
 
-// runSteps returns true as soon as another goroutine may change g, and otherwise once g has its result.
+// runSteps returns true if g waits, and so another goroutine may change its result. Otherwise g has that result.
 func (g *pendingGet) runSteps() (isWaiting bool) {
 	switch request := &g.request; g.step {
 	case stepAdmit:
@@ -111,6 +111,7 @@ func (g *pendingGet) runSteps() (isWaiting bool) {
 	case stepFinishRead:
 		g.err = g.proxy.finishRead(g.call, request, g.getStreak(), g.err, &g.result, nil)
 		g.endRound()
+		g.call.run.Release()
 		return false
 	case stepReturn:
 		return false
@@ -122,6 +123,7 @@ func (g *pendingGet) runSteps() (isWaiting bool) {
 	}
 	g.step = stepFinishRead
 	g.call.run.Start(&g.call.read, g)
+	g.offerRound(&g.call.run)
 	return true
 }
 

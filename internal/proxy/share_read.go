@@ -14,7 +14,7 @@ import (
 const maxRoundsPerKey = 2
 
 // readSharer lets concurrent reads of a hot key share a round of backend requests. A read joins only a round
-// that has not begun, and returns after it, so the round lies within its own duration. The first member of a round
+// of which no server has a request, and returns after it, so every vote lies within its own duration. The first member of a round
 // runs it, and the others take its result. journal/read-fan-out.md has the gain.
 type readSharer struct {
 	// slots is a direct-mapped table. A key whose slot is taken by another is not shared.
@@ -30,6 +30,8 @@ type readSlot struct {
 	key             string
 	// first and last are the ends of the list of the members that wait for the next round.
 	first, last *roundMember
+	// staged, if not nil, is the first member of a running round whose requests may still wait for their sweep.
+	staged *roundMember
 	// timer limits that wait to maxShareDelay.
 	timer *time.Timer
 }
@@ -41,9 +43,14 @@ type roundMember struct {
 	// slot is not nil for the first member of a round, until endRound.
 	slot   *readSlot
 	next   *roundMember
+	// run is set by offerRound.
+	run stagedRun
 	result object.Object
 	err    error
 }
+
+// stagedRun is a coordinator.Run.
+type stagedRun interface{ IsUnsent() bool }
 
 // joinRound returns false if member may read at once. Otherwise member is resumed at stepLeadRound or, after the
 // round of another, at stepReturn or stepStartRead. A member that reads must then call endRound.
@@ -58,7 +65,12 @@ func (s *readSharer) joinRound(key string, member *roundMember) (isWaiting bool)
 		slot.key = key
 		slot.streak.reset()
 	}
+	if slot.staged != nil && !slot.staged.run.IsUnsent() {
+		slot.staged = nil
+	}
 	switch {
+	case slot.staged != nil:
+		member.next, slot.staged.next = slot.staged.next, member
 	case slot.first != nil:
 		slot.last.next, slot.last = member, member
 	case slot.running == 0 || slot.running < maxRoundsPerKey && !slot.streak.isContended():
@@ -105,6 +117,15 @@ func (m *roundMember) closeRound() {
 	m.slot.first, m.slot.last, m.slot.isLeaderResumed = nil, nil, false
 }
 
+// offerRound lets reads join the round of m for as long as its run, which has started, is unsent. The run must stay valid until endRound.
+func (m *roundMember) offerRound(run stagedRun) {
+	if m.slot != nil && run.IsUnsent() {
+		m.slot.mutex.Lock()
+		defer m.slot.mutex.Unlock()
+		m.run, m.slot.staged = run, m
+	}
+}
+
 // getStreak returns nil for a member that reads alone.
 func (m *roundMember) getStreak() *overwriteStreak {
 	if m.slot == nil {
@@ -119,6 +140,9 @@ func (m *roundMember) endRound() {
 		return
 	}
 	m.slot.mutex.Lock()
+	if m.slot.staged == m {
+		m.slot.staged = nil
+	}
 	m.slot.finishRoundAndUnlock()
 	for m.slot = nil; m.next != nil; {
 		member := m.next

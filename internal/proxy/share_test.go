@@ -131,3 +131,29 @@ func TestChangeDoesNotShareTheDisconnectionOfAnotherClient(t *testing.T) {
 		group.Wait()
 	})
 }
+
+// fakeRun is a stagedRun.
+type fakeRun struct{ isSent bool }
+
+func (r *fakeRun) IsUnsent() bool { return !r.isSent }
+
+func TestReadJoinsARunningRoundOnlyUntilItsRequestsAreSent(t *testing.T) {
+	sharer, run, resumed := new(readSharer), new(fakeRun), make(resumeChannel, 3)
+	first, early, late := &roundMember{resumer: resumed}, &roundMember{resumer: resumed}, &roundMember{resumer: resumed}
+	assert.False(t, sharer.joinRound("key", first))
+	first.offerRound(run)
+	assert.True(t, sharer.joinRound("key", early))
+	run.isSent = true
+	assert.False(t, sharer.joinRound("key", late))
+
+	first.result.Size = 1
+	first.endRound()
+	assert.Len(t, resumed, 1)
+	assert.Equal(t, []any{stepReturn, int64(1), int64(0)}, []any{early.step, early.result.Size, late.result.Size})
+
+	// A recycled run can be unsent again, for another key.
+	run.isSent = false
+	late.offerRound(run)
+	late.endRound()
+	assert.False(t, sharer.joinRound("key", new(roundMember)))
+}

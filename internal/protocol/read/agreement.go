@@ -29,6 +29,8 @@ type heldVote struct {
 type agreement struct {
 	// isOpen says that the Evidence of the Read has no reply. isDescribed says that a vote has described the state.
 	isOpen, isDescribed bool
+	// hasDecided says that the agreement has finished the Read.
+	hasDecided bool
 	// lacksBytes says that the state needs a whole copy, which has yet to arrive.
 	lacksBytes bool
 	slots      protocol.SlotSet
@@ -37,6 +39,9 @@ type agreement struct {
 }
 
 func (a *agreement) getVotes() []heldVote { return a.votes[:a.slots.Count()] }
+
+// HasAgreement reports whether the first five votes have decided the Read.
+func (r *Read) HasAgreement() bool { return r.agreement.hasDecided }
 
 // isPlainVote reports whether reply is the first of a voter in the epoch of the read, and has no more than a heldVote, a state and fragments.
 func (r *Read) isPlainVote(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) bool {
@@ -120,6 +125,7 @@ func (r *Read) advanceAgreement() bool {
 	if invariants.Enabled {
 		r.checkAgreement()
 	}
+	a.hasDecided = true
 	r.Finish(nil)
 	return true
 }
