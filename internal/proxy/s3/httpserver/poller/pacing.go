@@ -1,6 +1,8 @@
 package poller
 
 import (
+	"os"
+	"strconv"
 	"time"
 
 	"ecstore/internal/base/cpuload"
@@ -32,9 +34,11 @@ func (p *pacer) recordEvents(eventCount int, now time.Time, getUtilization func(
 	if elapsed < pacingWindow {
 		return
 	}
-	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval, maxPollInterval)
+	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval*paceFactor, maxPollInterval*paceFactor)
 	if time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
 		p.interval = 0
 	}
 	p.windowStart, p.eventCount = now, 0
 }
+
+var paceFactor = func() time.Duration { n, _ := strconv.Atoi(os.Getenv("PACE")); return time.Duration(n) }()
