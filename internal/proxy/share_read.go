@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"hash/maphash"
-	"os"
 	"sync"
 	"time"
 
@@ -42,10 +41,10 @@ type roundMember struct {
 	resumer object.Resumer
 	step    getStep
 	// slot is not nil for the first member of a round, until endRound.
-	slot *readSlot
-	next *roundMember
+	slot   *readSlot
+	next   *roundMember
 	// run is set by offerRound.
-	run    stagedRun
+	run stagedRun
 	result object.Object
 	err    error
 }
@@ -74,7 +73,7 @@ func (s *readSharer) joinRound(key string, member *roundMember) (isWaiting bool)
 		member.next, slot.staged.next = slot.staged.next, member
 	case slot.first != nil:
 		slot.last.next, slot.last = member, member
-	case slot.running == 0 || !oneRound && slot.running < maxRoundsPerKey && !slot.streak.isContended():
+	case slot.running == 0 || slot.running < maxRoundsPerKey && !slot.streak.isContended():
 		slot.running++
 		member.slot = slot
 		return false
@@ -120,7 +119,7 @@ func (m *roundMember) closeRound() {
 
 // offerRound lets reads join the round of m for as long as its run, which has started, is unsent. The run must stay valid until endRound.
 func (m *roundMember) offerRound(run stagedRun) {
-	if joinsUnsent && m.slot != nil && run.IsUnsent() {
+	if m.slot != nil && run.IsUnsent() {
 		m.slot.mutex.Lock()
 		defer m.slot.mutex.Unlock()
 		m.run, m.slot.staged = run, m
@@ -157,5 +156,3 @@ func (m *roundMember) endRound() {
 		member.resumer.Resume()
 	}
 }
-
-var joinsUnsent, oneRound, noSpare = os.Getenv("JOIN") != "", os.Getenv("ONE") != "", os.Getenv("NOSPARE") != ""

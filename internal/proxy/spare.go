@@ -16,7 +16,7 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum
 	}
-	if !noSpare && p.meanRequests.getMean() < meanRequestLimit {
+	if p.meanRequests.getMean() < meanRequestLimit {
 		return 1
 	}
 	return 0

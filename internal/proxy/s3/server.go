@@ -161,9 +161,6 @@ func (s *Server) dispatch(r *request) error {
 		return err
 	}
 	routeError := r.selectOperation()
-	if r.Method != "GET" {
-		r.ExpectBlocking()
-	}
 	if err := s.checkClusterVersion(); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -85,7 +84,7 @@ func (p *workerPool) countTasks() int { return p.resumed.getLength() + p.connect
 
 // wakeGoroutineAndUnlock wakes or starts one goroutine, if the queues need another.
 func (p *workerPool) wakeGoroutineAndUnlock() {
-	if p.wakingCount*tasksPerWakeup >= p.countTasks() || p.wakingCount >= p.maxWakingCount {
+	if p.wakingCount*tasksPerWakeup >= p.countTasks() || p.wakingCount == p.maxWakingCount {
 		p.mutex.Unlock()
 		return
 	}
@@ -103,29 +102,17 @@ func (p *workerPool) wakeGoroutineAndUnlock() {
 }
 
 func (p *workerPool) runTasks(wakeup chan struct{}) {
-	r := new(runner)
 	for isWoken := true; isWoken; _, isWoken = <-wakeup {
 		p.mutex.Lock()
-		for r.isCounted = true; p.countTasks() > 0; p.mutex.Lock() {
-			if isLazy != r.isCounted {
-				if r.isCounted = isLazy; isLazy {
-					p.wakingCount++
-				} else {
-					p.wakingCount--
-				}
-			}
+		for p.wakingCount--; p.countTasks() > 0; p.mutex.Lock() {
 			if w := p.resumed.popTask(); w != nil {
 				p.wakeGoroutineAndUnlock()
-				w.runner = r
 				w.runUntilIdle()
 			} else {
 				c := p.connections.popTask()
 				p.wakeGoroutineAndUnlock()
-				serveConnection(c, r)
+				serveConnection(c)
 			}
-		}
-		if r.isCounted {
-			p.wakingCount--
 		}
 		if p.isClosed {
 			close(wakeup)
@@ -166,18 +153,4 @@ func (p *workerPool) endAllWorkers() {
 	defer p.mutex.Unlock()
 	p.isClosed = true
 	p.endWorkersLocked(len(p.idle))
-}
-
-type runner struct{ isCounted bool }
-
-var isLazy = os.Getenv("LAZY") != ""
-
-// ExpectBlocking lets another goroutine take the waiting tasks.
-func (e *Exchange) ExpectBlocking() {
-	if r, p := e.worker.runner, e.worker.server.workers; r != nil && r.isCounted {
-		p.mutex.Lock()
-		r.isCounted = false
-		p.wakingCount--
-		p.wakeGoroutineAndUnlock()
-	}
 }

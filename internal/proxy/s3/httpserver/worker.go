@@ -13,7 +13,6 @@ import (
 type worker struct {
 	// connection is nil while the worker is idle.
 	*connection
-	runner *runner
 	// continuation is set by Exchange.Suspend. arrivalCount counts the return of the handler that has set it and
 	// the call of Exchange.Resume, of which the second lets the request continue.
 	continuation Continuation
@@ -54,9 +53,8 @@ const (
 )
 
 // serveConnection serves the requests that c has sent.
-func serveConnection(c *connection, r *runner) {
+func serveConnection(c *connection) {
 	w := idleWorkers.Get().(*worker)
-	w.runner = r
 	w.connection, w.input = c, input{stream: c}
 	w.runUntilIdle()
 }

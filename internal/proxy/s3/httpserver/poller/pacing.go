@@ -1,8 +1,6 @@
 package poller
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"ecstore/internal/base/cpuload"
@@ -34,11 +32,9 @@ func (p *pacer) recordEvents(eventCount int, now time.Time, getUtilization func(
 	if elapsed < pacingWindow {
 		return
 	}
-	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval*paceFactor, maxPollInterval*paceFactor)
+	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval, maxPollInterval)
 	if time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
 		p.interval = 0
 	}
 	p.windowStart, p.eventCount = now, 0
 }
-
-var paceFactor = func() time.Duration { n, _ := strconv.Atoi(os.Getenv("PACE")); return time.Duration(n) }()
