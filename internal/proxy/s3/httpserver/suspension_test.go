@@ -18,6 +18,8 @@ type suspendedEcho struct {
 	resume          func(*Exchange)
 }
 
+func (*suspendedEcho) PrefetchState() {}
+
 func (s *suspendedEcho) ContinueRequest() {
 	if s.suspensionCount == 0 {
 		handleTestRequest(s.exchange)
