@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"ecstore/internal/base/admission"
@@ -89,7 +90,7 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
-	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
+	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: !noAgree}
 	options.ExpectsCopy = p.getCopyPolicy(request).expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
@@ -97,6 +98,9 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 			call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
 		}
 		options.Sink, options.CopySink, options.KnownBytes = call, call, call.hasCachedBytes(&options.Known)
+	}
+	if noAgree {
+		options.CopySink = nil
 	}
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
@@ -195,6 +199,9 @@ func (c *readCall) getStreams() *transfer.Streams {
 
 func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	result.BackendRequests = call.read.GetRequestCount()
+	if noMetrics {
+		return
+	}
 	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
 	if call.read.GetVersionCount() > 1 {
 		p.metrics.mixedReads.Inc()
@@ -210,7 +217,9 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *object.Object) error {
 	key, state := request.Key, call.read.Result()
 	if call.hasCachedBytes(state) {
-		p.metrics.cacheHits.Inc()
+		if !noMetrics {
+			p.metrics.cacheHits.Inc()
+		}
 		result.Bytes, call.cachedBytes = call.cachedBytes, nil
 		if call.cachedRange != nil {
 			result.Body, call.cachedRange = call.cachedRange, nil
@@ -241,3 +250,7 @@ func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *o
 	result.Bytes, result.BackendRequests = data, call.read.GetRequestCount()
 	return nil
 }
+
+var noAgree = os.Getenv("NOAGREE") != ""
+
+var noMetrics = os.Getenv("NOMETRICS") != ""

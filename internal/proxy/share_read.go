@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"hash/maphash"
+	"os"
 	"sync"
 	"time"
 
@@ -119,7 +120,7 @@ func (m *roundMember) closeRound() {
 
 // offerRound lets reads join the round of m for as long as its run, which has started, is unsent. The run must stay valid until endRound.
 func (m *roundMember) offerRound(run stagedRun) {
-	if m.slot != nil && run.IsUnsent() {
+	if !noJoin && m.slot != nil && run.IsUnsent() {
 		m.slot.mutex.Lock()
 		defer m.slot.mutex.Unlock()
 		m.run, m.slot.staged = run, m
@@ -156,3 +157,5 @@ func (m *roundMember) endRound() {
 		member.resumer.Resume()
 	}
 }
+
+var noJoin = os.Getenv("NOJOIN") != ""

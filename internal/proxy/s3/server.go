@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -100,7 +101,9 @@ func NewServer(config Config) *Server {
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
 		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
 	}
-	s.getStarter, _ = config.Store.(object.GetStarter)
+	if !noAsync {
+		s.getStarter, _ = config.Store.(object.GetStarter)
+	}
 	s.requests.New = func() any { return new(request) }
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.serveExchange, TLS: config.TLS, Logger: config.Logger,
@@ -145,7 +148,9 @@ func (s *Server) endHandler(r *request, err error) {
 		s.sendError(r, err)
 	}
 	duration := s.config.Now().Sub(r.now)
-	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
+	if !noMetrics {
+		s.metrics.durations[r.operation.index].Observe(duration.Seconds())
+	}
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
@@ -212,3 +217,7 @@ func (s *Server) dispatch(r *request) error {
 	}
 	return r.operation.handle(s, r)
 }
+
+var noAsync = os.Getenv("NOASYNC") != ""
+
+var noMetrics = os.Getenv("NOMETRICS") != ""

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -143,8 +144,10 @@ func (w *worker) continueRequest() {
 	continuation := w.continuation
 	w.continuation = nil
 	w.arrivalCount.Store(0)
-	w.prefetchRequest()
-	continuation.PrefetchState()
+	if !noPrefetch {
+		w.prefetchRequest()
+		continuation.PrefetchState()
+	}
 	continuation.ContinueRequest()
 }
 
@@ -167,3 +170,5 @@ func (w *worker) finishRequest() bool {
 	}
 	return false
 }
+
+var noPrefetch = os.Getenv("NOPREFETCH") != ""

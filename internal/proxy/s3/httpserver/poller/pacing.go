@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"os"
 	"time"
 
 	"ecstore/internal/base/cpuload"
@@ -33,8 +34,10 @@ func (p *pacer) recordEvents(eventCount int, now time.Time, getUtilization func(
 		return
 	}
 	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval, maxPollInterval)
-	if time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
+	if noPace || time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
 		p.interval = 0
 	}
 	p.windowStart, p.eventCount = now, 0
 }
+
+var noPace = os.Getenv("NOPACE") != ""
