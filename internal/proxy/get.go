@@ -3,7 +3,6 @@ package proxy
 import (
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 
 	"ecstore/internal/base/admission"
@@ -90,7 +89,7 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
-	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: !noAgree}
+	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
 	options.ExpectsCopy = p.getCopyPolicy(request).expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
@@ -98,9 +97,6 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 			call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
 		}
 		options.Sink, options.CopySink, options.KnownBytes = call, call, call.hasCachedBytes(&options.Known)
-	}
-	if noAgree {
-		options.CopySink = nil
 	}
 	if options.KnownBytes {
 		options.SpareVotes = p.spareVotes.chooseSpareVotes(streak)
@@ -199,9 +195,6 @@ func (c *readCall) getStreams() *transfer.Streams {
 
 func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	result.BackendRequests = call.read.GetRequestCount()
-	if noMetrics {
-		return
-	}
 	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
 	if call.read.GetVersionCount() > 1 {
 		p.metrics.mixedReads.Inc()
@@ -217,9 +210,7 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *object.Object) error {
 	key, state := request.Key, call.read.Result()
 	if call.hasCachedBytes(state) {
-		if !noMetrics {
-			p.metrics.cacheHits.Inc()
-		}
+		p.metrics.cacheHits.Inc()
 		result.Bytes, call.cachedBytes = call.cachedBytes, nil
 		if call.cachedRange != nil {
 			result.Body, call.cachedRange = call.cachedRange, nil
@@ -250,7 +241,3 @@ func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *o
 	result.Bytes, result.BackendRequests = data, call.read.GetRequestCount()
 	return nil
 }
-
-var noAgree = os.Getenv("NOAGREE") != ""
-
-var noMetrics = os.Getenv("NOMETRICS") != ""

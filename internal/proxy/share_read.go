@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"hash/maphash"
-	"os"
 	"sync"
 	"time"
 
@@ -120,7 +119,7 @@ func (m *roundMember) closeRound() {
 
 // offerRound lets reads join the round of m for as long as its run, which has started, is unsent. The run must stay valid until endRound.
 func (m *roundMember) offerRound(run stagedRun) {
-	if !noJoin && m.slot != nil && run.IsUnsent() {
+	if m.slot != nil && run.IsUnsent() {
 		m.slot.mutex.Lock()
 		defer m.slot.mutex.Unlock()
 		m.run, m.slot.staged = run, m
@@ -157,5 +156,3 @@ func (m *roundMember) endRound() {
 		member.resumer.Resume()
 	}
 }
-
-var noJoin = os.Getenv("NOJOIN") != ""

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -101,9 +100,7 @@ func NewServer(config Config) *Server {
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
 		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
 	}
-	if !noAsync {
-		s.getStarter, _ = config.Store.(object.GetStarter)
-	}
+	s.getStarter, _ = config.Store.(object.GetStarter)
 	s.requests.New = func() any { return new(request) }
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.serveExchange, TLS: config.TLS, Logger: config.Logger,
@@ -148,9 +145,7 @@ func (s *Server) endHandler(r *request, err error) {
 		s.sendError(r, err)
 	}
 	duration := s.config.Now().Sub(r.now)
-	if !noMetrics {
-		s.metrics.durations[r.operation.index].Observe(duration.Seconds())
-	}
+	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
 	if s.config.AccessLog {
 		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
 	}
@@ -217,7 +212,3 @@ func (s *Server) dispatch(r *request) error {
 	}
 	return r.operation.handle(s, r)
 }
-
-var noAsync = os.Getenv("NOASYNC") != ""
-
-var noMetrics = os.Getenv("NOMETRICS") != ""

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"ecstore/internal/base/admission"
@@ -105,12 +103,6 @@ func (s *Server) startConnection(accepted net.Conn) {
 // moveToPoller closes accepted, which removes its socket from the runtime's poller.
 func (s *Server) moveToPoller(accepted net.Conn, c *connection) (_ transport, err error) {
 	defer accepted.Close()
-	if noBbr {
-		raw, _ := accepted.(*net.TCPConn).SyscallConn()
-		raw.Control(func(descriptor uintptr) {
-			syscall.SetsockoptString(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
-		})
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.poller == nil {
@@ -154,5 +146,3 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
-
-var noBbr = os.Getenv("NOBBR") != ""

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -144,10 +143,8 @@ func (w *worker) continueRequest() {
 	continuation := w.continuation
 	w.continuation = nil
 	w.arrivalCount.Store(0)
-	if !noPrefetch {
-		w.prefetchRequest()
-		continuation.PrefetchState()
-	}
+	w.prefetchRequest()
+	continuation.PrefetchState()
 	continuation.ContinueRequest()
 }
 
@@ -170,5 +167,3 @@ func (w *worker) finishRequest() bool {
 	}
 	return false
 }
-
-var noPrefetch = os.Getenv("NOPREFETCH") != ""

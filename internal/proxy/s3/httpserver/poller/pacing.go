@@ -1,7 +1,6 @@
 package poller
 
 import (
-	"os"
 	"time"
 
 	"ecstore/internal/base/cpuload"
@@ -34,10 +33,8 @@ func (p *pacer) recordEvents(eventCount int, now time.Time, getUtilization func(
 		return
 	}
 	p.interval = cpuload.ScaleInterval(getUtilization(), halfLoadInterval, maxPollInterval)
-	if noPace || time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
+	if time.Duration(p.eventCount)*p.interval/minEventsPerPoll < elapsed {
 		p.interval = 0
 	}
 	p.windowStart, p.eventCount = now, 0
 }
-
-var noPace = os.Getenv("NOPACE") != ""
