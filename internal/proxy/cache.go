@@ -17,6 +17,8 @@ const (
 	// A shard has about cacheShardBytes, which bounds the time for which compactChains locks it.
 	cacheShardBytes    = 8 << 20
 	minCacheShardCount = 16
+	// The cache remembers one missed key for each bytesPerRecentMiss of its capacity.
+	bytesPerRecentMiss = 4 << 10
 )
 
 // cache keeps committed states and the verified bytes of small objects and of chunks. It never answers
@@ -28,6 +30,8 @@ type cache struct {
 	started  time.Time
 	seed     maphash.Seed
 	shards   []cacheShard
+	// recentMisses is a direct-mapped table with a part of the hash of each key that admitKey has refused.
+	recentMisses []atomic.Uint32
 	// weight is the sum over the unlocked shards.
 	weight, limit atomic.Int64
 }
@@ -45,6 +49,7 @@ type cacheEntry struct {
 func newCache(capacity int64, expiry time.Duration) *cache {
 	c := &cache{capacity: max(capacity, 0), expiry: expiry, started: time.Now(), seed: maphash.MakeSeed()}
 	c.shards = make([]cacheShard, max(minCacheShardCount, capacity/cacheShardBytes))
+	c.recentMisses = make([]atomic.Uint32, 1+c.capacity/bytesPerRecentMiss)
 	c.limit.Store(c.capacity)
 	return c
 }
@@ -177,6 +182,16 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 		}
 	})
 	c.evictEntries()
+}
+
+// admitKey reports whether a read that has missed key should insert its result. A full cache admits a key only at its second
+// recent miss, because most keys of a long tail would be evicted unread. journal/read-path.md has the gain.
+func (c *cache) admitKey(key string) bool {
+	if limit := c.limit.Load(); c.weight.Load() < limit-limit/16 {
+		return true
+	}
+	hash := maphash.String(c.seed, key)
+	return c.recentMisses[hash%uint64(len(c.recentMisses))].Swap(uint32(hash>>32)) == uint32(hash>>32)
 }
 
 // insert stores a committed, live state, unless a newer version is cached, or with a nil state a chunk.

@@ -23,6 +23,9 @@ func BenchmarkFullCache(b *testing.B) {
 			hitCount++
 			continue
 		}
+		if !c.admitKey(key) {
+			continue
+		}
 		state := buildState(1)
 		state.Marker.Attributes, state.Values = strings.Clone(key), [...]string{strings.Clone(key), strings.Clone(key)}
 		c.insert(key, state, buffer.NewShared(body))

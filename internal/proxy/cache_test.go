@@ -130,6 +130,16 @@ func TestKeysThatAreReadAgainOutlastKeysThatAreNot(t *testing.T) {
 	require.Less(t, missCount, 10*hotKeyCount)
 }
 
+func TestFullCacheAdmitsAKeyAtItsSecondMiss(t *testing.T) {
+	c := newCache(1<<20, time.Hour)
+	require.True(t, c.admitKey("first"))
+	for index := range 2000 {
+		c.insert(strconv.Itoa(index), buildState(1), nil)
+	}
+	require.False(t, c.admitKey("second"))
+	require.True(t, c.admitKey("second"))
+}
+
 func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 	const capacity = 64 << 20
 	c, random, content := newCache(capacity, time.Hour), rand.New(rand.NewPCG(1, 2)), make([]byte, 4*maxBlockStoredBytes)

@@ -237,7 +237,9 @@ func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *o
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	p.restoreCopy(call, data.GetBytes())
-	p.cache.insert(key, state, data.Retain(1))
+	if call.entry != nil || p.cache.capacity > 0 && p.cache.admitKey(key) {
+		p.cache.insert(key, state, data.Retain(1))
+	}
 	result.Bytes, result.BackendRequests = data, call.read.GetRequestCount()
 	return nil
 }
