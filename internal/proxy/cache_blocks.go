@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"slices"
 	"unsafe"
 
 	"ecstore/internal/base/prefetch"
@@ -30,9 +29,9 @@ func (p *blockPool) getBlock(index int32) []byte {
 	return p.pages[index/blocksPerPage][index%blocksPerPage*cacheBlockBytes:][:cacheBlockBytes]
 }
 
-// storeBytes copies data.
-func (p *blockPool) storeBytes(data []byte) blockChain {
-	chain := blockChain{length: int32(len(data))}
+// storeBytes copies the concatenation of head and tail.
+func (p *blockPool) storeBytes(head, tail []byte) blockChain {
+	chain := blockChain{length: int32(len(head) + len(tail))}
 	for p.freeCount < chain.getBlockCount() {
 		first := int32(len(p.next))
 		for index := range int32(blocksPerPage - 1) {
@@ -42,8 +41,10 @@ func (p *blockPool) storeBytes(data []byte) blockChain {
 		p.firstFree, p.freeCount = first, p.freeCount+blocksPerPage
 	}
 	chain.first = p.firstFree
-	for piece := range slices.Chunk(data, cacheBlockBytes) {
-		copy(p.getBlock(p.firstFree), piece)
+	for range chain.getBlockCount() {
+		block := p.getBlock(p.firstFree)
+		headCount := copy(block, head)
+		head, tail = head[headCount:], tail[copy(block[headCount:], tail):]
 		p.firstFree, p.freeCount = p.next[p.firstFree], p.freeCount-1
 	}
 	return chain

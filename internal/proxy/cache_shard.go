@@ -187,9 +187,9 @@ func (s *cacheShard) writeSlot(index int32, key string, state *protocol.State, n
 		return
 	}
 	data = append(data, make([]byte, textSlack)...)
-	s.scratch = append(s.blocks.appendBytes(data, slot.chain, slot.bytesStart, slot.chain.length), newBytes...)
+	s.scratch = s.blocks.appendBytes(data, slot.chain, slot.bytesStart, slot.chain.length)
 	s.blocks.freeChain(slot.chain)
-	slot.chain, slot.bytesStart = s.blocks.storeBytes(s.scratch), int32(len(data))
+	slot.chain, slot.bytesStart = s.blocks.storeBytes(s.scratch, newBytes), int32(len(data))
 	s.weight.Add(slot.getWeight() - previousWeight)
 }
 
