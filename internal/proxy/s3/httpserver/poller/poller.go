@@ -29,8 +29,6 @@ const (
 type Poller[T any] struct {
 	descriptor  int
 	handleInput func(owners []T)
-	// getUtilization is cpuload.GetUtilization, except in tests.
-	getUtilization func() float64
 	// stopped is closed when the goroutine of New ends.
 	stopped chan struct{}
 
@@ -54,10 +52,6 @@ type Poller[T any] struct {
 // New starts a Poller. handleInput gets the owners of the sockets that have input after Socket.WatchInput. It must neither
 // block nor retain owners.
 func New[T any](handleInput func(owners []T)) (*Poller[T], error) {
-	return start(handleInput, cpuload.GetUtilization)
-}
-
-func start[T any](handleInput func(owners []T), getUtilization func() float64) (*Poller[T], error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -66,7 +60,7 @@ func start[T any](handleInput func(owners []T), getUtilization func() float64) (
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	p := &Poller[T]{descriptor: descriptor, handleInput: handleInput, getUtilization: getUtilization, stopped: make(chan struct{})}
+	p := &Poller[T]{descriptor: descriptor, handleInput: handleInput, stopped: make(chan struct{})}
 	go p.runPolls()
 	return p, nil
 }
@@ -131,7 +125,7 @@ func (p *Poller[T]) pollSockets() {
 	for eventCount := maxBatchLength; eventCount == maxBatchLength; totalCount += eventCount {
 		eventCount = p.deliverEvents()
 	}
-	p.pacer.recordEvents(totalCount, time.Now(), p.getUtilization)
+	p.pacer.recordEvents(totalCount, time.Now(), cpuload.GetUtilization)
 }
 
 func (p *Poller[T]) deliverEvents() (eventCount int) {
