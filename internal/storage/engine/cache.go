@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"ecstore/internal/base/buffer"
@@ -13,6 +14,10 @@ import (
 const (
 	// maxEvictionProbes bounds the work of one insertion when most entries are pinned. The second half of the probes also takes recently used entries.
 	maxEvictionProbes = 16
+	// The ring grows while one revolution takes less than minRevolution, which outlasts the steps of a write, and
+	// shrinks while it takes more than maxRevolution. It starts with minCacheLimit bytes.
+	minRevolution, maxRevolution = 100 * time.Millisecond, 400 * time.Millisecond
+	minCacheLimit                = 512 << 10
 	// evictionLookahead is the distance at which eviction prefetches, per pointer.
 	evictionLookahead = 3
 	// heapFactor accounts for the garbage collector, which lets the heap grow to twice the live data.
@@ -98,16 +103,28 @@ type keyCache struct {
 	evictionIndex int
 	changes       changeList
 	// byteCount exceeds byteLimit only by pinned entries and by the latest one.
-	byteCount, byteLimit int64
-	insertCount          uint64
+	byteCount, byteLimit, maxByteLimit int64
+	// revolutionStart is the uptime at which evictionIndex was last 0.
+	revolutionStart time.Duration
+	insertCount     uint64
 	// readBuffers are free for the reads of state records, which do not hold Store.mutex throughout.
 	readBuffers []*[]byte
 	// missCount counts the state records that were read from files.
 	missCount int64
 }
 
-func newKeyCache(byteLimit int64) keyCache {
-	return keyCache{byteLimit: byteLimit, table: entryTable{slots: make([]tableSlot, minSlotCount)}}
+func newKeyCache(maxByteLimit int64) keyCache {
+	return keyCache{byteLimit: min(minCacheLimit, maxByteLimit), maxByteLimit: maxByteLimit, table: entryTable{slots: make([]tableSlot, minSlotCount)}}
+}
+
+// beginRevolution adapts the size of the ring to the rate of changes, because the garbage collector scans every entry.
+func (c *keyCache) beginRevolution(now time.Duration) {
+	if duration := now - c.revolutionStart; duration < minRevolution {
+		c.byteLimit *= 2
+	} else if duration > maxRevolution {
+		c.byteLimit = max(c.byteLimit*3/4, minCacheLimit)
+	}
+	c.byteLimit, c.evictionIndex, c.revolutionStart = min(c.byteLimit, c.maxByteLimit), 0, now
 }
 
 // findEntry returns nil if key is not cached.
@@ -160,9 +177,11 @@ func (s *Store) addEntry(key *Key, record *storedRecord) (*entry, error) {
 func (s *Store) evictEntry() *entry {
 	c := &s.cache
 	for probeCount := 0; c.byteCount >= c.byteLimit && probeCount < maxEvictionProbes && len(c.entries) != 0; {
-		index := c.evictionIndex % len(c.entries)
-		e := c.entries[index]
-		c.evictionIndex = index + 1
+		if c.evictionIndex >= len(c.entries) {
+			c.beginRevolution(s.getUptime())
+		}
+		index, e := c.evictionIndex, c.entries[c.evictionIndex]
+		c.evictionIndex++
 		c.prefetchVictims()
 		isRecent := c.insertCount-e.lastUse < uint64(len(c.entries)/2) && probeCount < maxEvictionProbes/2
 		if isRecent || e.pinCount.Load() != 0 || e.isDirty() && !s.storeEntry(e, false) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,7 @@ func openWithSmallCache(t *testing.T, fileSystem vfs.FS) *Store {
 	waitUntil(t, "the first checkpoint", func() bool { return s.checkpointer.getDurableGeneration() != 0 })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.cache.byteLimit = 16 * entryBytes
+	s.cache.byteLimit, s.cache.maxByteLimit = 16*entryBytes, 16*entryBytes
 	return s
 }
 
@@ -181,4 +182,20 @@ func TestScanFollowsARecordThatWasRewrittenAfterItsSnapshot(t *testing.T) {
 		require.NoError(t, s.Close())
 		s = openStore(t, options)
 	}
+}
+
+func TestRingFollowsTheRateOfChanges(t *testing.T) {
+	const maxByteLimit = 16 << 20
+	c, now := newKeyCache(maxByteLimit), time.Duration(0)
+	settle := func(changeRate int64) (entryCount int64) {
+		for range 50 {
+			now += time.Duration(c.byteLimit/entryBytes) * time.Second / time.Duration(changeRate)
+			c.beginRevolution(now)
+		}
+		return c.byteLimit / entryBytes
+	}
+	require.Equal(t, maxByteLimit/entryBytes, settle(1_000_000))
+	require.InDelta(t, 2500, settle(10_000), 1500)
+	require.Equal(t, minCacheLimit/entryBytes, settle(100))
+	require.InDelta(t, 2500, settle(10_000), 1500)
 }
