@@ -7,6 +7,8 @@ import (
 
 	"github.com/google/btree"
 
+	"ecstore/internal/base/codec"
+	"ecstore/internal/storage/engine/diskformat"
 	"ecstore/internal/storage/engine/indexdb"
 	"ecstore/internal/storage/engine/statelog"
 )
@@ -14,27 +16,31 @@ import (
 // unindexedKeys holds the keys of one generation that the index lacks, or has in the other table. They
 // are sorted only when an iterator needs them.
 type unindexedKeys struct {
-	// keys is only appended to, under Store.mutex.
-	keys []string
+	// keys has each key after its length, so that the garbage collector has nothing to scan. A key can occur more than
+	// once. It is only appended to, under Store.mutex.
+	keys []byte
 
-	// mutex guards sorted, which holds the first sortedCount keys. A key can occur more than once.
+	// mutex guards sorted, which holds the keys in the first sortedBytes.
 	mutex       sync.Mutex
 	sorted      *btree.BTreeG[string]
-	sortedCount int
+	sortedBytes int
 }
 
+func (u *unindexedKeys) addKey(key string) { u.keys = codec.AppendString(u.keys, key) }
+
 // sortKeys takes a value of u.keys, and returns a tree with at least those keys.
-func (u *unindexedKeys) sortKeys(keys []string) *btree.BTreeG[string] {
+func (u *unindexedKeys) sortKeys(keys []byte) *btree.BTreeG[string] {
 	const degree = 16
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.sorted == nil {
 		u.sorted = btree.NewOrderedG[string](degree)
 	}
-	for _, key := range keys[min(u.sortedCount, len(keys)):] {
-		u.sorted.ReplaceOrInsert(key)
-		u.sortedCount++
+	// The keys are copied, because an alias would keep each outgrown array of u.keys.
+	for reader := codec.NewReader(keys[min(u.sortedBytes, len(keys)):]); reader.Len() != 0; {
+		u.sorted.ReplaceOrInsert(reader.ReadString(diskformat.MaxKeyLength))
 	}
+	u.sortedBytes = max(u.sortedBytes, len(keys))
 	return u.sorted.Clone()
 }
 
@@ -70,7 +76,7 @@ func (s *Store) NewListingIterator(start string) (*KeyIterator, error) {
 func (s *Store) newKeyIterator(start string, tables ...byte) (*KeyIterator, error) {
 	i := &KeyIterator{store: s, isListingOnly: len(tables) == 1, slice: s.beginTimeSlice()}
 	s.mutex.Lock()
-	unindexed := map[*unindexedKeys][]string{s.checkpointer.dirty.unindexed: s.checkpointer.dirty.unindexed.keys}
+	unindexed := map[*unindexedKeys][]byte{s.checkpointer.dirty.unindexed: s.checkpointer.dirty.unindexed.keys}
 	if c := s.checkpointer.unfinished; c != nil {
 		unindexed[c.unindexed] = c.unindexed.keys
 	}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"slices"
-	"strings"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/statelog"
@@ -50,7 +49,8 @@ func (s *Store) recordChange(e *entry, before *statelog.Summary, usageBefore obj
 	p.lastSequence = e.summary.Sequence
 	s.markPartitionDirty(p)
 	if d := &s.checkpointer.dirty; getStateTable(before) != getStateTable(&e.summary) && e.unindexedGeneration != d.generation && e.summary.Exists() {
-		e.unindexedGeneration, d.unindexed.keys = d.generation, append(d.unindexed.keys, strings.Clone(e.key.Name))
+		e.unindexedGeneration = d.generation
+		d.unindexed.addKey(e.key.Name)
 	}
 }
 
