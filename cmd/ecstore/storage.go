@@ -8,13 +8,13 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/heap"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/tools/harddisk"
 )
 
@@ -120,7 +120,7 @@ func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirect
 	}
 	if f.emulatesHardDisk {
 		disk := new(harddisk.Disk)
-		options.FS = disk.Wrap(vfs.Default, options.Directory)
+		options.FS = disk.Wrap(diskio.DefaultFS, options.Directory)
 		p.metrics.MustRegister(disk)
 	}
 	return (&storageServer{process: p, options: options, host: host, usesLoopbackTLS: f.usesLoopbackTLS}).serveBoots(ctx)

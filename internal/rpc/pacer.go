@@ -16,7 +16,9 @@ import (
 const (
 	// pacingWindow is the period over which the traffic is measured.
 	pacingWindow = 10 * time.Millisecond
-	// halfLoadInterval is the sweep interval while half of the processor time is in use.
+	// saturatedUtilization counts as the full load, because threads wait for a processor long before all are busy.
+	saturatedUtilization = 0.9
+	// halfLoadInterval is the sweep interval at half of that load.
 	halfLoadInterval = 400 * time.Microsecond
 	minSweepInterval = 150 * time.Microsecond
 	maxSweepInterval = 3 * time.Millisecond
@@ -106,7 +108,8 @@ func (t *traffic) computeSweepInterval(elapsed time.Duration, utilization float6
 	}
 	callsPerLink := float64(t.callCount) / float64(t.linkCount) * float64(pacingWindow) / float64(elapsed)
 	limit := min(time.Duration(callsPerLink*float64(intervalPerCall)), maxSweepInterval)
-	interval := cpuload.ScaleInterval(max(utilization, t.peerUtilizationSum/float64(t.writeCount)), halfLoadInterval, limit)
+	load := max(utilization, t.peerUtilizationSum/float64(t.writeCount)) / saturatedUtilization
+	interval := cpuload.ScaleInterval(load, halfLoadInterval, limit)
 	if interval < minSweepInterval {
 		return 0
 	}

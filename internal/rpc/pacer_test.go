@@ -10,7 +10,7 @@ import (
 func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
 	busy := traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 500}
 	busyPeers := busy
-	busyPeers.peerUtilizationSum = 0.75 * float64(busy.writeCount)
+	busyPeers.peerUtilizationSum = 0.75 * saturatedUtilization * float64(busy.writeCount)
 	for name, test := range map[string]struct {
 		elapsed     time.Duration
 		traffic     traffic
@@ -19,7 +19,7 @@ func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
 	}{
 		"no traffic":         {time.Second, traffic{}, 1, 0},
 		"idle processors":    {pacingWindow, busy, 0.2, 0},
-		"half load":          {pacingWindow, busy, 0.5, halfLoadInterval},
+		"half load":          {pacingWindow, busy, saturatedUtilization / 2, halfLoadInterval},
 		"busy servers":       {pacingWindow, busyPeers, 0.2, 3 * halfLoadInterval},
 		"saturation":         {pacingWindow, busy, 1, maxSweepInterval},
 		"low rate":           {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 20}, 1, 20 * intervalPerCall},
@@ -27,7 +27,7 @@ func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
 		"many peers":         {pacingWindow, traffic{linkCount: 600, writeCount: 14 * 200, callCount: 14 * 400}, 1, 0},
 		"burst then silence": {time.Second, busy, 1, 0},
 	} {
-		require.Equal(t, test.expected, test.traffic.computeSweepInterval(test.elapsed, test.utilization), name)
+		require.InDelta(t, test.expected, test.traffic.computeSweepInterval(test.elapsed, test.utilization), 1, name)
 	}
 }
 

@@ -70,6 +70,7 @@ func sampleWhileRequested(ctx context.Context, stat *statReader) {
 	previous, utilization := readProcessCounters(), 0.0
 	for isRequested.Swap(false) && ctx.Err() == nil {
 		time.Sleep(sampleInterval)
+		RestoreTimerSlack()
 		current := readProcessCounters()
 		if current.getProcessorsUsed(previous) >= minProcessorShare {
 			stat.addIdleTime(&current)

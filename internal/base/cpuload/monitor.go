@@ -2,8 +2,7 @@ package cpuload
 
 import (
 	"runtime"
-	"runtime/metrics"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,49 +10,35 @@ import (
 )
 
 // monitorSlack is how long the kernel may prolong each sleep of the runtime's monitor thread.
-const monitorSlack = time.Millisecond
+const monitorSlack = 4 * time.Millisecond
 
-// SlowRuntimeMonitor makes the Go runtime's monitor thread poll about once per monitorSlack. Each blocking system call wakes that
-// thread, which otherwise polls every 20 µs, and a storage server makes such a call for every read and sync. Call it at start-up.
+// originalSlack is 0 until SlowRuntimeMonitor.
+var originalSlack atomic.Int64
+
+// SlowRuntimeMonitor makes the Go runtime's monitor thread poll about once per monitorSlack. Each system call wakes that thread,
+// which otherwise polls every 20 µs, and a storage server makes calls for every read and sync. Call it once, at start-up.
+// A blocked call then keeps its processor for up to twice that time, so calls that often wait must use diskio.DefaultFS.
 //
-// Only a privileged process may set the timer slack of another thread. So all threads raise theirs, and those that can run
-// goroutines then restore it, which keeps timers and the scheduler prompt. A thread that the monitor starts later inherits the slack.
+// Only a privileged process may set the timer slack of another thread. So all threads raise theirs, and those that run
+// goroutines undo that in RestoreTimerSlack. That also corrects the threads which the monitor starts later.
 func SlowRuntimeMonitor() {
-	// A blocked call keeps its processor until the monitor polls, which would suspend a process that has only one.
-	if runtime.GOMAXPROCS(0) == 1 {
-		return
+	// A blocked call would suspend a process that has only one processor.
+	if runtime.GOMAXPROCS(0) > 1 {
+		originalSlack.Store(int64(getTimerSlack()))
+		// The call fails in a build with cgo, which costs only speed.
+		_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(monitorSlack), 0)
 	}
-	defaultSlack := getTimerSlack()
-	// The call fails in a build with cgo, which costs only speed.
-	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(monitorSlack), 0); errno != 0 {
-		return
+}
+
+// RestoreTimerSlack keeps the timers and the scheduler prompt on the calling thread. It costs one trivial system call. Work that
+// recurs on any thread calls it, such as each sync.
+func RestoreTimerSlack() {
+	if slack := originalSlack.Load(); slack != 0 {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
 	}
-	runOnEveryThread(func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(defaultSlack), 0, 0, 0) })
 }
 
 func getTimerSlack() time.Duration {
 	slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0) // The call cannot fail.
 	return time.Duration(slack)
-}
-
-// runOnEveryThread calls action on each thread that is free to run a goroutine. The runtime starts a thread only if it has no
-// idle one, so it occupies threads until their number exceeds that of the start.
-func runOnEveryThread(action func()) {
-	threadCount := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
-	metrics.Read(threadCount)
-	var occupied, finished sync.WaitGroup
-	release := make(chan struct{})
-	for range threadCount[0].Value.Uint64() {
-		occupied.Add(1)
-		finished.Go(func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			action()
-			occupied.Done()
-			<-release
-		})
-	}
-	occupied.Wait()
-	close(release)
-	finished.Wait()
 }

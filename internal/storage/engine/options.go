@@ -109,7 +109,7 @@ type Options struct {
 
 func (o *Options) setDefaults() {
 	if o.FS == nil {
-		o.FS = vfs.Default
+		o.FS = diskio.DefaultFS
 	}
 	o.Boot = cmp.Or(o.Boot, protocol.BootID(rand.Uint64()|1))
 	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)

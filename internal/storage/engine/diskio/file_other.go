@@ -8,6 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// DefaultFS is the file system of the operating system.
+var DefaultFS = vfs.Default
+
 // readCached reads nothing, because only Linux has a non-blocking read of regular files.
 func readCached(*vfs.File, uintptr, []byte, int64) int { return 0 }
 
