@@ -42,7 +42,9 @@ The [sizing page](../docs/operator/sizing.md#hard-disks) has the rates. With the
 | 2 MB PUT | 16.8 seeks | 0.7 |
 | 2 MB GET | 10.6 seeks | 10.5 |
 
-In a unit test with uniform overwrites, the hard disk is written 1.57 times per byte with a garbage share of 50%. With the 20% of an SSD, the test exceeds its limit of 2. Compaction keeps the 50% on an idle server too, because a trickle of
+The tiles' p99 beside large objects was 1.3 to 1.9 times that of the same run without them in the least disturbed of three runs, and up to 3.8 times in the others. The effect of the tiers on a server with one SSD has not been timed.
+
+Uniform overwrites of 600 objects of 2 MB write the hard disks 1.67 times per byte, and take 72 ms of disk time each, with bulk segments of 16 MiB. A unit test has 1.57, and exceeds its limit of 2 with the 20% of garbage of an SSD. Compaction keeps the 50% on an idle server too, because a trickle of
 overwrites would otherwise be copied about five times (arithmetic).
 
 A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The first preceded the conversion, the second fell into the moves that follow it, and three servers lost their flash before the fourth.
