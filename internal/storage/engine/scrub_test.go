@@ -47,7 +47,9 @@ func TestScrubSeeksOncePerSegmentDespiteOverwrites(t *testing.T) {
 
 func TestScrubFindsRecordsThatLeaveNoTrace(t *testing.T) {
 	fileSystem := vfs.NewMem()
-	s := openStore(t, newManualOptions(fileSystem))
+	// Without compaction, the erased block has no other fragment.
+	s := openStoppedStore(t, newManualOptions(fileSystem))
+	s.startWriters()
 	writeScrubKeys(t, s, 1)
 	erased := getState(t, s, "key7").Fragments[0].Location
 	file, err := fileSystem.OpenReadWrite(s.primary.getPath(erased.Segment), vfs.WriteCategoryUnspecified)
