@@ -6,8 +6,12 @@ import "github.com/cespare/xxhash/v2"
 // it instead of its home fragment, which it contains. Every report lists that one fragment, so the
 // other nine count for no rule: they only save a read its fetches. See journal/whole-copies.md.
 
-// MaxCopySize bounds the objects that get a whole copy. At 10 Gbit/s, one server sends it within a round trip.
-const MaxCopySize = 128 << 10
+const (
+	// MaxCopySize bounds the objects that get a whole copy. It is one stripe, of which each fragment fits in a reply.
+	MaxCopySize = 640 << 10
+	// MaxShortCopySize replaces it below cluster version 4 and on slow links. At 10 Gbit/s, one server sends that within a round trip.
+	MaxShortCopySize = 128 << 10
+)
 
 // GetCopySlot is part of format 2. It uses other bits of the hash than the choice of the partition.
 func GetCopySlot(key string) Slot {

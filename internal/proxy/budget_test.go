@@ -43,6 +43,15 @@ func putBody(p *Proxy, key string, body io.Reader, size int) error {
 	return err
 }
 
+// putWithoutCopy stores body as a part, which is read from ten fragments at every size.
+func putWithoutCopy(t *testing.T, p *Proxy, key string, body []byte) {
+	_, err := p.Put(object.PutRequest{
+		Key: key, Body: bytes.NewReader(body), Size: int64(len(body)), Part: object.PartIdentity{Number: 1, HasBlocks: true},
+		Finish: func(uint64) (string, error) { return "", nil },
+	})
+	require.NoError(t, err)
+}
+
 // checkContent reads key through a client that calls beforeWrite with the length that it has so far.
 func checkContent(t *testing.T, p *Proxy, key string, expected []byte, beforeWrite func(offset int)) {
 	result, err := p.Get(object.GetRequest{Key: key})

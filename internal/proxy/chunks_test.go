@@ -114,7 +114,7 @@ func testReadsAvoidASlowDiskUntilProbesFindItRecovered(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 2 * erasure.MaxStripeLength} {
 		cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 		p, content := newCachingProxy(cluster, 0), generateBody(size)
-		require.NoError(t, putBody(p, layerKey, bytes.NewReader(content), len(content)))
+		putWithoutCopy(t, p, layerKey, content)
 		for _, latency := range []int64{1000, 0} {
 			cluster.GetHolder(layerKey, 0).Faults.SetSettings(fault.Settings{DiskLatencyMilliseconds: latency})
 			require.Eventually(t, func() bool {

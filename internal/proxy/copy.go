@@ -37,10 +37,15 @@ func (p *copyPolicy) observeRead(call *readCall) {
 	}
 }
 
+// maySendCopy reports whether the version of marker gets a whole copy now. A long one is a burden for a link that is slow already.
+func (p *Proxy) maySendCopy(marker *protocol.Marker) bool {
+	return marker.AllowsCopy() && (marker.Size <= protocol.MaxShortCopySize || p.usesFormat4() && !p.lanes.isSaturated() && !p.cluster.HasSlowPieces())
+}
+
 // restoreCopy sends data, the verified result of call, to a copy slot that has asked for it.
 func (p *Proxy) restoreCopy(call *readCall, data []byte) {
 	request := call.read.BuildCopyLand()
-	if request == nil {
+	if request == nil || !p.maySendCopy(call.read.Result().Marker) {
 		return
 	}
 	layout := erasure.NewLayout(call.read.Result().Marker)
@@ -50,7 +55,7 @@ func (p *Proxy) restoreCopy(call *readCall, data []byte) {
 	fragments := erasure.SplitChunks(memory)
 	stripe.Encode(&fragments, data)
 	request.Fragment.Data = memory[:protocol.DataFragmentCount*size]
-	if call.run.Nodes[request.Fragment.Index].Peer.Notify(rpc.LaneInteractive, rpc.Bytes(wire.AppendRequest(nil, request))) == nil {
+	if call.run.Nodes[request.Fragment.Index].Peer.Notify(p.lanes.chooseLane(int64(len(data))), rpc.Bytes(wire.AppendRequest(nil, request))) == nil {
 		p.metrics.restoredCopies.Inc()
 	}
 }

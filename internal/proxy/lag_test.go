@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
 	"ecstore/internal/erasure"
@@ -40,7 +39,7 @@ func testReadsOfLaggingPartitionSucceedAndLeaveMemoryForOthers(t *testing.T) {
 		keys[count] = key
 	}
 	for _, key := range keys {
-		require.NoError(t, putBody(p, key, bytes.NewReader(body), len(body)))
+		putWithoutCopy(t, p, key, body)
 		(&copyFixture{p, t, cluster}).waitForRequestCount(key, protocol.DataFragmentCount)
 	}
 	p.assemblyBudget = transfer.NewAssemblyBudget(12*erasure.MaxStripeLength, t.TempDir())

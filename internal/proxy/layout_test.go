@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,26 @@ func TestOnlyStreamedObjectsOfClusterVersion4HaveBlocks(t *testing.T) {
 				require.Equal(t, expected, readMarker(t, p, layerKey).Parts, "version=%d size=%d", version, size)
 			}
 		}
+	})
+}
+
+func TestLongWholeCopiesNeedClusterVersion4AndQuickLinks(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		f := newCopyFixture(t)
+		requireCopies := func(hasLongCopy bool) {
+			for size, isExpected := range map[int]bool{protocol.MaxShortCopySize: true, protocol.MaxShortCopySize + 1: hasLongCopy} {
+				key := "b/" + strconv.Itoa(size)
+				body := f.putObject(key, size)
+				f.waitForCopy(key, isExpected)
+				checkContent(t, f.Proxy, key, body, func(int) {})
+			}
+		}
+		setClusterVersion(f.servers, format.Version3)
+		requireCopies(false)
+		setClusterVersion(f.servers, format.Version4)
+		requireCopies(true)
+		f.lanes.saturationEnd.Store(new(time.Now().Add(time.Hour)))
+		requireCopies(false)
 	})
 }
 

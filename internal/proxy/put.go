@@ -87,8 +87,8 @@ func (p *Proxy) writeVersion(
 		call.mayRepeatPiece, call.needsRepeatedPiece = rewindCount == 0 && completeOptions == nil, false
 		info, err := p.attemptWrite(call, request, options, completeOptions)
 		if err != nil && call.needsRepeatedPiece {
-			// A whole copy has to arrive in one piece.
-			call.encoder.RepeatPiece(!marker.AllowsCopy())
+			// A whole copy has to arrive in one piece. The second attempt does without a long one.
+			call.encoder.RepeatPiece(!marker.AllowsCopy() || marker.Size > protocol.MaxShortCopySize)
 			options.Version = generateWriteVersionID(request)
 			continue
 		}
@@ -226,7 +226,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		}
 	}
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
-	options.StoresCopy = options.Marker.AllowsCopy()
+	options.StoresCopy = options.Placements == nil && p.maySendCopy(options.Marker)
 	var write interface {
 		change.Change
 		GetInsufficientLanding() quorum.Placements

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 )
@@ -17,7 +18,8 @@ const (
 	maxCopyShare, maxAcceptingShare, minDiscardingShare = 0.25, 0.70, 0.75
 	copyCheckInterval                                   = 250 * time.Millisecond
 	// maxRestoresPerSecond bounds the writes that reads cause after an upgrade, a move or a rebuild.
-	maxRestoresPerSecond = 500
+	// A copy above protocol.MaxShortCopySize counts once for each longRestoreUnit bytes.
+	maxRestoresPerSecond, longRestoreUnit = 500, 32 << 10
 	// maxScannedKeysPerSecond and discardPageLength pace the search for copies to discard.
 	maxScannedKeysPerSecond, discardPageLength = 2000, 250
 )
@@ -61,6 +63,14 @@ func (s *Server) checkCopySpace() (mustDiscard bool) {
 
 func (s *Server) acceptsCopies() bool {
 	return s.copies.hasSpace.Load()
+}
+
+// claimRestore reports whether the server may ask a reader for the whole copy of an object of size bytes.
+func (s *Server) claimRestore(size int64) bool {
+	if size <= protocol.MaxShortCopySize {
+		return s.copies.restoreLimiter.Allow()
+	}
+	return s.store.GetFormat() >= format.Version4 && s.copies.restoreLimiter.AllowN(time.Now(), int(size/longRestoreUnit))
 }
 
 // copyCursor is where the search for copies continues.
