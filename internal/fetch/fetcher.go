@@ -75,6 +75,8 @@ type Config struct {
 	Contacted protocol.SlotSet
 	// Slow holds the slots to avoid from the start.
 	Slow protocol.SlotSet
+	// DecodingDelay is added to the hedge delay of a fetch of one run.
+	DecodingDelay time.Duration
 	// OnCorruptChunk, if set, is called for each window that fails its checksum. It must not block.
 	OnCorruptChunk func()
 }

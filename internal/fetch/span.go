@@ -347,6 +347,9 @@ func (s *SpanFetch) Wait(ctx context.Context, shouldRetry bool) error {
 
 // justifiesHedge reports whether other sources can be expected to be quicker than the late ones, for which s has waited for age.
 func (s *SpanFetch) justifiesHedge(late protocol.SlotSet, age, hedgeDelay time.Duration) bool {
+	if s.needed.Count() == 1 && s.fetcher.DecodingDelay > 0 && age < hedgeDelay+s.fetcher.DecodingDelay {
+		return false
+	}
 	if s.ReserveDecoding == nil {
 		// Only handoffs could replace more late sources than there are parity fragments.
 		return late.Count() <= protocol.MaxUnavailableSlots || age >= protocol.DefaultTiming.GetReplyTimeout()

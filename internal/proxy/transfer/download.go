@@ -37,6 +37,7 @@ func (s *Sink) OpenDownload(cluster *coordinator.Cluster, account Account, strea
 	config := fetch.Config{
 		Transport: &d.streams, Latency: &d.streams, Partition: route.Partition, Epoch: route.Assignment.Epoch, Key: route.Key,
 		Version: a.version, Stream: s.stream, Slots: protocol.AllSlots | streams.Contacted, Contacted: streams.Contacted,
+		DecodingDelay: cluster.GetDecodingDelay(),
 	}
 	for index := range a.present.All() {
 		config.Sources[a.sources[index]].Open.Add(index)
