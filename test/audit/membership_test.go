@@ -23,7 +23,7 @@ func runScript(t *testing.T, nodeCount int, script func(*cluster)) {
 }
 
 // uncopiedSize is too large for a whole copy, which serves an object without its other fragments.
-const uncopiedSize = 140_000
+const uncopiedSize = 660_000
 
 func (c *cluster) putObjects(keys []string) {
 	for _, key := range keys {
