@@ -155,10 +155,12 @@ func decodeLand(r *logrecord.Record, encoded []byte) bool {
 	return (kind == logrecord.KindFragment || kind == logrecord.KindPiece || kind == logrecord.KindComposition) && r.Decode(encoded) == nil
 }
 
-// markRecordDamaged marks the fragment that the corrupt record r names, if its key has that.
+// markRecordDamaged marks the fragment that the corrupt record r names, if its key has that. The records of a blob stay
+// live for a while after its fragment has been rebuilt, and then say nothing about the new one.
 func (s *Store) markRecordDamaged(r *logrecord.Record, cause error) error {
 	state, err := s.GetState(r.Key)
-	if index := findSameFragment(state.Fragments, &r.Mutation.Fragment); index >= 0 {
+	index := findSameFragment(state.Fragments, &r.Mutation.Fragment)
+	if index >= 0 && (!r.BelongsToBlob() || state.Fragments[index].Location == r.BlobID.GetLocation()) {
 		err = s.MarkDamaged(r.Key, &state.Fragments[index], cause)
 	}
 	return err

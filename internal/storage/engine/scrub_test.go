@@ -87,3 +87,17 @@ func TestScrubContinuesAtItsCursor(t *testing.T) {
 	require.Len(t, cursors, scrubKeyCount)
 	require.InDelta(t, scrubKeyCount/2+10, len(listCursors(cursors[scrubKeyCount/2])), 10)
 }
+
+func TestScrubDoesNotMarkTheReplacementOfADamagedBlob(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	require.NoError(t, landInPieces(s, "pieces", 1, 10<<10, 1<<10))
+	// The pin keeps the records live, as a download or the grace period does.
+	damaged, err := s.pinBlob(logrecord.BlobID(getState(t, s, "pieces").Fragments[0].Location.Segment))
+	require.NoError(t, err)
+	defer s.unpinBlob(damaged)
+	damageRecord(t, fileSystem, s, damaged.extents[4].Location)
+	require.Equal(t, []string{"pieces"}, scrubAll(t, s))
+	require.NoError(t, landInPieces(s, "pieces", 1, 10<<10, 1<<10))
+	require.Empty(t, scrubAll(t, s))
+}
