@@ -26,6 +26,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Whole copies and digest votes](whole-copies.md): how an uncached tile is read from one disk instead of ten.
 - [Lost connections and new epochs within a request](resends.md): when an operation repeats a request instead of giving up a slot.
 - [Caching the chunks of large objects](stripe-cache.md): how reads of popular layers share and cache their chunks.
+- [Blocks, and the path of a large object](blocks.md): how a range reads one or two disks, and which copies and checksums were removed.
 - [Listing](listing.md): how a page is built from keys that lie on all servers.
 
 ## Writes and their order

@@ -48,6 +48,7 @@ Older files use [older terms](../README.md).
 
 ## Multipart uploads
 
+- [One slow server paced every UploadPart](slow-server-paces-parts.md)
 - [An Abort deleted the parts of an object that lacked fragments](abort-deletes-parts-of-damaged-object.md)
 - [A completion succeeded although its object had lost its fragments](completion-acknowledged-without-fragments.md)
 - [A conditional Complete succeeded without replacing the version that it named](conditional-completion-succeeds-without-a-write.md)
@@ -141,6 +142,7 @@ Older files use [older terms](../README.md).
 
 ## Disks and the storage engine
 
+- [A scrub marked a rebuilt fragment as damaged](scrub-marks-a-rebuilt-fragment.md)
 - [One flipped bit in the manifest of the index freed live segments](corrupt-manifest-frees-segments.md)
 - [Any damage erased a server's partition views](damage-erases-partition-views.md)
 - [Changes filled the last byte of a disk, and no delete worked again](full-disk-deadlock.md)
