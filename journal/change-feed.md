@@ -63,4 +63,27 @@ Open-source nginx cannot purge an entry, so the example uses Varnish. Its `retur
 
 ## Evidence
 
-The simulator ran 59,679 seeds with a feed without a violation, and a script requires each of the 17 rules.
+The simulator (e57b0dd8) ran the 59,679 seeds with a feed among 420010001 to 420370000 without a violation, and a script requires each of the 17 rules.
+`TestFeedMatchesHistoryUnderFaults` found each of 123,200 acknowledged changes, or a newer state of its key, through eight kinds of faults on real processes.
+
+The benchmark is `TILE_KEYS=50000 tiles@1024c:3:10` on 32 idle cores, at db1ae8be with `--feed` and at f95a5c5c without. Each cell has three runs.
+
+| Partitions | Feed | Thousand operations per second | CPU µs per operation |
+|---|---|---|---|
+| 128 | No | 64.2, 68.4, 84.4 | 299, 258, 232 |
+| 128 | Yes | 84.6, 91.5, 88.7 | 247, 230, 232 |
+| 4,096 | No | 69.9, 70.5, 70.2 | 272, 263, 263 |
+| 4,096 | Yes | 79.0, 86.8, 86.2 | 263, 246, 249 |
+
+The feed delivered 16,600 to 18,500 events per second, with a median lag of 0.79 to 0.82 s and a p99 of 1.34 to 1.38 s.
+
+The runs with a feed were faster, so this comparison is confounded and does not isolate the cost. They pause for 2 to 3 s after the preload while the feed starts, and the reader is a second writing tenant. Either may change the write limiter.
+
+In CPU profiles on 4 shared cores, the feed took 2.5% of a proxy and 1% of a server with 128 partitions. With 4,096 partitions and only 8,600 operations per second it took 6.6% and 13%, because the scans cost about a quarter of a core whatever the load.
+
+| Condition, on 4 shared cores | p99 of the lag |
+|---|---|
+| 3 servers lag by 200 ms | 1.2 s |
+| 4 servers restart | 1.4 s, at most 6.2 s |
+| 3 servers are paused | 3.2 s |
+| Writers overload the cluster (`rerender`) | 8.5 s |

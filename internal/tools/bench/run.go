@@ -102,7 +102,8 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("second bucket: %w", err)
 	}
-	if result.Feed, err = r.finishFeed(ctx, feed); err != nil {
+	result.Feed, err = r.finishFeed(ctx, feed)
+	if err != nil {
 		return nil, fmt.Errorf("change feed: %w", err)
 	}
 	r.verifyPutETags()

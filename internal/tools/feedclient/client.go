@@ -158,7 +158,8 @@ func (c *Client) sendRequest(ctx context.Context, timeout time.Duration, method 
 func (c *Client) buildRequest(ctx context.Context, method, endpoint string, query url.Values, input any) (_ *http.Request, err error) {
 	var body []byte
 	if input != nil {
-		if body, err = json.Marshal(input); err != nil {
+		body, err = json.Marshal(input)
+		if err != nil {
 			return nil, err
 		}
 	}
