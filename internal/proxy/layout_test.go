@@ -143,11 +143,16 @@ func TestPiecesGrowToWholeRunsOnlyOnQuickLinks(t *testing.T) {
 			cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 			limitLinks(cluster, megabits)
 			body := generateBody(blockCount * blockLength)
-			require.NoError(t, putBody(newCachingProxy(cluster, 0), layerKey, bytes.NewReader(body), len(body)))
+			p := newCachingProxy(cluster, 0)
+			// How soon the pieces of the first PUT grow depends on the order of its acknowledgements, so only the second counts.
+			require.NoError(t, putBody(p, layerKey, bytes.NewReader(body), len(body)))
+			time.Sleep(50 * time.Millisecond)
+			firstCount := cluster.Nodes[0].GetClientRequestCount()
+			require.NoError(t, putBody(p, layerKey, bytes.NewReader(body), len(body)))
 			// The count includes up to three requests of the commit.
-			requestCount := int(cluster.Nodes[0].GetClientRequestCount())
+			requestCount := int(cluster.Nodes[0].GetClientRequestCount() - firstCount)
 			if megabits == 0 {
-				require.LessOrEqual(t, requestCount, blockCount+2+3)
+				require.LessOrEqual(t, requestCount, blockCount+3)
 			} else {
 				require.GreaterOrEqual(t, requestCount, 3*blockCount)
 			}

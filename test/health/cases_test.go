@@ -103,7 +103,7 @@ func (h *harness) listUnreadableKeys(flags ...string) []string {
 // putObjectsWithoutWholeCopies makes five lost disks lose an object. Repair rebuilds a smaller one from its whole copy,
 // whose slot depends on the random ID of the bucket.
 func (h *harness) putObjectsWithoutWholeCopies() {
-	h.repeatCount = 10_000
+	h.repeatCount = protocol.MaxCopySize / 16
 	h.putAllObjects()
 	h.waitForState(health.StateOK)
 	// A PUT with a slow holder stores a 15th fragment. It is retired by now, and reads use it until its grace period expires.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/protocol"
 	"ecstore/internal/tools/inspect"
 )
 
@@ -76,7 +77,7 @@ func (h *harness) listHolders(key string) (names []string) {
 
 // putLargeObjectsAndSelectHolders returns the sorted names of five servers of one partition.
 func (h *harness) putLargeObjectsAndSelectHolders() []string {
-	h.repeatCount = 10_000
+	h.repeatCount = protocol.MaxCopySize / 16
 	h.putAllObjects()
 	h.RunCommand("repair", "status", "--wait")
 	names := h.listHolders("0")[:5]
