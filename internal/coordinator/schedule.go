@@ -40,9 +40,6 @@ func (s *schedule) getNextTimeout() time.Duration {
 	return min(s.hedge, s.replyTimeout, s.deadline, cmp.Or(s.landingEnd, s.deadline))
 }
 
-// WakeAfter implements quorum.Sender.
-func (r *Run) WakeAfter(delay time.Duration) { r.schedule.wake = r.now + delay }
-
 // adjustTimer ends every event.
 func (r *Run) adjustTimer() {
 	s := &r.schedule

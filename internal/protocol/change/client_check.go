@@ -8,7 +8,7 @@ import (
 )
 
 // A change polls the probe of its client at doubling intervals between these bounds.
-const minProbePollInterval, maxProbePollInterval = 500 * time.Microsecond, 16 * time.Millisecond
+const minProbePollInterval, maxProbePollInterval = 125 * time.Microsecond, 16 * time.Millisecond
 
 // clientProbe is the wait of a change for proof that its client still waited at the first call of pollClient.
 type clientProbe struct{ startTime, pollInterval time.Duration }
@@ -17,7 +17,7 @@ type clientProbe struct{ startTime, pollInterval time.Duration }
 func (p *clientProbe) pollClient(client protocol.Client) (isAnswered bool) {
 	isAnswered = client == nil || mutation.IsDisabled("a change waits for the probe of its client") || client.PollProbe(&p.startTime)
 	if !isAnswered && !p.isPending() {
-		// A client or a load balancer on the same machine has acknowledged the probe during its sending.
+		// A client or a load balancer on the same machine may have acknowledged the probe during its sending.
 		isAnswered = client.PollProbe(&p.startTime)
 	}
 	if isAnswered {
