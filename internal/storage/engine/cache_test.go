@@ -106,11 +106,10 @@ func TestCacheShrinksAfterABacklog(t *testing.T) {
 // A snapshot has the table entries of records that no checkpoint has committed yet.
 func TestSnapshotOfUncommittedRecordsSurvivesACrash(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
-	options := newManualOptions(fileSystem)
-	options.snapshotLogBytes = 1 << 40
-	s := openStore(t, options)
+	s := openStoppedStore(t, newManualOptions(fileSystem))
+	s.background.Go(s.committer.run)
 	writeStoredKeys(t, s)
-	requestCheckpoint(t, s)
+	require.NoError(t, s.checkpointer.writeCheckpoint())
 	overwriteKeys := func(first uint64) {
 		for number := uint64(1); number <= 100; number++ {
 			require.NoError(t, s.Submit(formatStoredKey(number), testPartition, newCommit(first+number), nil, nil))
@@ -124,7 +123,7 @@ func TestSnapshotOfUncommittedRecordsSurvivesACrash(t *testing.T) {
 	require.NoError(t, err)
 	beforeCheckpoint := cloneSynced(fileSystem)
 	overwriteKeys(3000)
-	requestCheckpoint(t, s)
+	require.NoError(t, s.checkpointer.writeCheckpoint())
 	require.NoError(t, s.states.CommitSnapshot(position, byteCount))
 	for first, disk := range map[uint64]vfs.FS{2000: beforeCheckpoint, 3000: cloneSynced(fileSystem)} {
 		restarted := openStore(t, newManualOptions(disk))
