@@ -17,8 +17,11 @@ const (
 	writebackChunkBytes = 512 << 10
 	// A group of up to maxExtendingGroupBytes that grows its file is followed by zeros: 1/extensionDivisor of
 	// the file, up to writebackChunkBytes. The next groups then overwrite allocated blocks, so that their syncs
-	// write no metadata. Larger groups would pay more for the bytes than they save.
+	// write no metadata. That writes every byte twice, which exceeds the metadata if the mean of the last
+	// groupSampleCount groups or so is above maxExtendingMeanBytes.
 	maxExtendingGroupBytes = 64 << 10
+	maxExtendingMeanBytes  = 16 << 10
+	groupSampleCount       = 16
 	extensionDivisor       = 8
 )
 
@@ -36,6 +39,8 @@ type logWriter struct {
 	// previous is where the log ended when active was begun, or NoPredecessor.
 	previous logrecord.Position
 	buffer   []byte
+	// meanGroupBytes is an exponential moving average.
+	meanGroupBytes int
 	// overlays replace parts of the group that is being built.
 	overlays []diskio.Overlay
 	// reference is scratch space for appendReference.
@@ -62,6 +67,7 @@ func (c *committer) appendGroup(appliedRecords []byte, operations []*operation) 
 
 // writeToSegment writes and syncs a result of finishGroup.
 func (s *Store) writeToSegment(w *logWriter, group []byte) error {
+	w.meanGroupBytes += (min(len(group), maxExtendingGroupBytes) - w.meanGroupBytes) / groupSampleCount
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
 	t := w.active.tier
@@ -92,7 +98,7 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 func (s *Store) getExtensionBytes(w *logWriter, groupBytes int) int64 {
 	end, disk := int64(w.offset)+int64(groupBytes), s.capacity.disk.Load()
 	// Only the writer changes fileBytes of an active segment.
-	if w != &s.committer.log || groupBytes > maxExtendingGroupBytes || end <= w.active.fileBytes || disk.isLow {
+	if w != &s.committer.log || groupBytes > maxExtendingGroupBytes || w.meanGroupBytes > maxExtendingMeanBytes || end <= w.active.fileBytes || disk.isLow {
 		return 0
 	}
 	return max(0, min(end/extensionDivisor, writebackChunkBytes-int64(groupBytes), s.options.SegmentBytes-end)) &^ (diskio.BlockBytes - 1)

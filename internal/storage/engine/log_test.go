@@ -58,3 +58,24 @@ func TestConfirmsAreReplayedInTheOrderOfMemory(t *testing.T) {
 		require.Equal(t, readModel(t, s), readModel(t, restarted))
 	}
 }
+
+func TestOnlySmallGroupsAreFollowedByZeros(t *testing.T) {
+	options := newManualOptions(vfs.NewMem())
+	options.SegmentBytes = 32 << 20
+	s, number := openStore(t, options), uint64(0)
+	// countExtensions alternates between a small group and one of largeBytes, and counts those that leave zeros in the file.
+	countExtensions := func(largeBytes int64) (count int) {
+		for index := range int64(100) {
+			number++
+			require.NoError(t, landInPieces(s, fmt.Sprint("key", number), number, 100+index%2*largeBytes, MaxPieceBytes))
+			waitForBarrier(t, s)
+			if stats := s.GetStats(); s.committer.log.active.fileBytes > stats.CommitBytes {
+				count++
+			}
+		}
+		return count
+	}
+	countExtensions(50 << 10)
+	require.Zero(t, countExtensions(50<<10))
+	require.Greater(t, countExtensions(100), 50)
+}
