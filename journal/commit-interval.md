@@ -23,7 +23,7 @@ were open, whose fixes come before any speed change, and they lack three alterna
 |---|---|
 | Write `LaneChange` in sweeps | Recommended |
 | A timer slack of 1 ms for all threads of `ecstore storage` | Recommended, for its gain at low load |
-| A shorter commit interval, or one that follows the utilization | Not kept, because no gain was shown |
+| A shorter commit interval, or one that follows the utilization | No gain was shown here. [A later series](#an-interval-that-follows-the-processors) showed one, and it is in the product. |
 
 The targets of 10 ms for a PUT and 7 ms for a tag update at half of the capacity are not met. At two thirds of the capacity, the best variant reached 10.9 and 8.2 ms.
 
@@ -81,6 +81,29 @@ With 1,024 clients, it changed them from 217 and 195 to 234 and 168. On 6 cores 
 The fixed intervals did shorten PUTs, but they also ignored the interval that slow syncs cause, which protects the reads of a slow disk. Series B therefore tried to keep that rule, and to bound only
 the part that the rate causes, at 3 ms. With 1,024 clients it gave 37,800, 41,900 and 38,000 operations/s against 37,200, 43,100 and 43,400, and median PUTs of 72, 65 and 70 ms against 70, 64 and 61.
 A likely reason is that busy processors make syncs look slow, so that the other rule decides: a PUT took 21 to 30 ms even at 3,000/s in that series. The next step is to record which rule sets the interval, on an undisturbed machine.
+
+## An interval that follows the processors
+
+The interval is now 0.6 ms times the ratio of busy to idle processor time, up to 12 ms. A store below 10,000 changes a second waits proportionally less, because its syncs are a small part of that load.
+The rule for slow disks is unchanged. The interval that the disks of one host share applies in full from a utilization of 25%.
+
+These variants alternated on one cluster on 32 idle cores, with `atlas` on 200,000 keys and still three rounds. Each measurement lasted 3 s, and the rule for slow disks was off. The utilization was 62 to 66% at 55,000/s, and 69 to 77% with 1,024 clients.
+
+| Interval at half load | 55,000/s: syncs/s of a server | Median PUT, ms | CPU-µs of servers | 1,024 clients: operations/s | CPU-µs of servers |
+|---|---|---|---|---|---|
+| None | 901 | 14.1 | 174 | | |
+| **0.6 ms** | 602 | 14.0 | 176 | 87,900, 93,200 | 120, 114 |
+| 1.2 ms | 354 | 16.8 | 170 | 90,500, 94,000 | 114, 109 |
+| 2.4 ms | 219 | 20.7 | 158 | 81,900, 84,900 | 120, 115 |
+| Fixed at 12 ms, as the rate had chosen at the peak | | | | 76,900, 78,500 | 116, 112 |
+
+The choice of 0.6 over 1.2 ms gives up about 2% of the throughput for a sixth of the latency. With two rounds, the result was as follows, in two runs of 2 s for each rate. That cluster reached 105,000 to 114,000 operations/s with 1,024 clients.
+
+| Offered operations/s | Median PUT, ms | Median tag update, ms | PUT p99, ms |
+|---|---|---|---|
+| 40,000 | 7.5, 7.7 | 5.2, 5.3 | 12, 12 |
+| 60,000 | 10.9, 9.0 | 7.3, 6.2 | 17, 14 |
+| 112,000 | 22.4, 20.0 | 15.2, 13.7 | 35, 31 |
 
 ## Other settings
 

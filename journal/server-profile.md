@@ -59,7 +59,7 @@ The message benchmarks had sent no reservations. They now do, so their cost per 
 | The cache of boot codes is indexed by the boot instead of the slot. Each partition has other servers in its slots, so nearly every holder had missed the cache. | Encoding a state took 254, 249 and 228 ns instead of 835, 844 and 756 with 14 servers. With 600, it took 447, 436 and 363 instead of 891, 865 and 868. These are alternating runs of `BenchmarkAppendKeyState` on a busy machine. The profile bounds the gain at 2% of a server. |
 | `Server.Prefetch` takes a long batch in parts, instead of growing its array on the heap. | It removes one allocation per full batch. That was 0.2% of the profile, which is too little to time. |
 
-The message benchmarks hide the first cost, because they give all partitions the same holders. Neither change was timed in a cluster, and **neither is in the product yet**. Commit 519ce7d has both; it is in the history but not in the tree.
+The message benchmarks hide the first cost, because they give all partitions the same holders. Neither change was timed in a cluster. The first is in the product as 2c222f2a, and the batches of c5cb5b84 made the second unnecessary.
 
 These were not built, because the profile bounds their gain:
 
@@ -72,7 +72,7 @@ These were not built, because the profile bounds their gain:
 ## Plan for a flat cache
 
 Removing single costs cannot halve a flat profile. The common cause is the memory that a change touches: an entry has 736 bytes, its marker 320, a reservation 320
-and a queued operation 672, and they leave the processor's cache during each sync. None of the following steps has been built.
+and a queued operation 672, and they leave the processor's cache during each sync. [The ring of entries](state-cache.md) was built instead of the following steps.
 
 1. Keep a cached state as its record of the state log, with a decoded header for the state ID, the confirmed ID, the flags and the reservation. A miss then copies
    the record without decoding the marker, and a checkpoint copies it back. This addresses the decoding, the allocation and the checkpoints, which are about 12% together.

@@ -96,6 +96,7 @@ func getStateBytes(state *protocol.State) int {
 // The cache is small, because decoding a state from the tail of the state log costs less than fetching a cold entry from
 // memory. Entries are reused in the order of their allocation, so those of the changes in flight share few pages, and
 // the steady state allocates nothing. An entry is written back to the state log when it is evicted, or by a checkpoint.
+// journal/state-cache.md has the measurements.
 type keyCache struct {
 	table entryTable
 	// entries is a ring, in which evictionIndex is examined next.

@@ -2,10 +2,11 @@
 // the fragments, and small named records.
 //
 // Every change is appended to a segment log, which also is the first location of fragment bytes.
-// Changes are synced in groups and then applied, in log order, to a cache of key states. A checkpoint
-// appends the changed states to the state log, where in-memory hash tables find the state of any key
-// with one read. It commits by a write to a Pebble index, which has the order of the keys, the blobs
-// and the counters. A restart replays only the segment log after the last checkpoint. A segment is
+// Changes are synced in groups and then applied, in log order, to a cache of key states. An evicted state
+// is appended to the state log, whose tail is in memory, and where in-memory hash tables find the state of any
+// key with at most one read. A checkpoint writes that tail, and commits by a write to a Pebble index, which has
+// the order of the keys, the blobs and the counters.
+// A restart replays only the segment log after the last checkpoint. A segment is
 // recycled once a checkpoint has recorded that nothing refers to it. docs/formats/disk.md describes the
 // files.
 //

@@ -77,7 +77,7 @@ type Options struct {
 	// CheckpointInterval is the time from a change to the start of its checkpoint, unless the store
 	// is busy. Default: 5 s.
 	CheckpointInterval time.Duration
-	// MaxCommitInterval is the longest time between group commits, reached under heavy load or on a
+	// MaxCommitInterval is the longest time between group commits, reached on saturated processors or a
 	// slow disk. An idle store syncs at once. Default: 12 ms.
 	MaxCommitInterval time.Duration
 	// MinCommitInterval is the shortest time between group commits at any load. It bounds the sync
@@ -85,7 +85,7 @@ type Options struct {
 	// journal/scale.md has the gain.
 	MinCommitInterval time.Duration
 	// SharedCommitInterval is the shortest time between the group commits of concurrent writers, up to
-	// MaxCommitInterval. It bounds the CPU time of the syncs of stores that share processors.
+	// MaxCommitInterval. It bounds the CPU time of the syncs of stores that share processors, and shrinks while those are nearly idle.
 	SharedCommitInterval time.Duration
 	// AllowsReadOnly lets Open succeed on a disk that fails writes, with a store that refuses every change.
 	// The last changes that such a store reports may not be durable.
