@@ -24,8 +24,6 @@ func Configure(limit int64) {
 	debug.SetGCPercent(-1)
 	adviseHugePages(limit - min(limit/4, unadvisedSize))
 	debug.SetGCPercent(growthPercent)
-	// The kernel may have to read the whole program first.
-	go func() { _ = collapseText() }()
 	SetLimit(limit)
 }
 
