@@ -84,7 +84,7 @@ A likely reason is that busy processors make syncs look slow, so that the other 
 
 ## An interval that follows the processors
 
-The interval is now 0.6 ms times the ratio of busy to idle processor time, up to 12 ms. A store below 10,000 changes a second waits proportionally less, because its syncs are a small part of that load.
+Since 368f565d, the interval is 0.6 ms times the ratio of busy to idle processor time, up to 12 ms. A store below 10,000 changes a second waits proportionally less, because its syncs are a small part of that load.
 The rule for slow disks is unchanged. The interval that the disks of one host share applies in full from a utilization of 25%.
 
 These variants alternated on one cluster on 32 idle cores, with `atlas` on 200,000 keys and still three rounds. Each measurement lasted 3 s, and the rule for slow disks was off. The utilization was 62 to 66% at 55,000/s, and 69 to 77% with 1,024 clients.

@@ -38,7 +38,7 @@ The ring by itself saves only 4%, because reservations and the decoding of marke
 |---|---|
 | The requests of a batch share one clock reading, one admission lock and one exchange, and a commit is decoded without an allocation (c5cb5b84) | Not timed. In profiles, clocks fell from 2.4% of a server to 1%. What a change still allocates is the reservation of a tag update. |
 | A hot key's uncommitted record is rewritten in place (7ad07f8b) | In a test with 30 changes per key, the state log takes less than 4 records per key instead of 30. It costs 0.4% of a server on `atlas`, for a cache miss. |
-| Zeros extend a segment only while the mean group is below 16 KiB | The servers wrote 3.2 KB per operation instead of 5.1 on `atlas`, and 7.0 instead of 12.6 on `tiles`, while their logs grew. 3a10063 also wrote 5.1 and 12.6. These are single runs on 4 cores. A sync that grows its file costs about 50 CPU-µs more. |
+| Zeros extend a segment only while the mean group is below 16 KiB (40f32718) | The servers wrote 3.2 KB per operation instead of 5.1 on `atlas`, and 7.0 instead of 12.6 on `tiles`, while their logs grew. 3a10063 also wrote 5.1 and 12.6. These are single runs on 4 cores. A sync that grows its file costs about 50 CPU-µs more. |
 | The ring follows the rate of changes, and new keys wait for the index in an array of bytes | A host with 14 disks on 4 busy cores marked its heap in 160 to 180 ms instead of 280 to 350, during a preload. Before the ring, that took 840 to 1,010 ms. With idle cores it now takes 22 to 32 ms. |
 | A checkpoint syncs every 2 MiB | Not timed. It bounds the writeback behind which a group commit can wait. |
 
@@ -70,7 +70,7 @@ Two processes of one build differed by up to 7% in these side-by-side runs of `B
 | Attempt | Result |
 |---|---|
 | Profile-guided optimization | No gain in three runs. The guess had been that many small functions make the cost. |
-| `MADV_COLLAPSE` on the code of the program | The ratios of five pairs of runs were 0.97 to 1.02. The kernel of the 32-core machine maps that code with huge pages by itself. |
+| `MADV_COLLAPSE` on the code of the program (88be9128) | The ratios of five pairs of runs were 0.97 to 1.02. The kernel of the 32-core machine maps that code with huge pages by itself. |
 | A ring of an eighth of the size, or no prefetching in one of its three places | 1 to 7% slower |
 | One processor for each server | 13 to 14% less CPU time, and a lag p99 that was 35 to 40% higher. Every read that waits for the disk would also stop the server until the runtime's monitor notices. |
 
