@@ -52,6 +52,8 @@ type Access struct {
 // Database holds the etcd operations that the packages client, operator and member share.
 type Database struct {
 	Etcd *clientv3.Client
+	// GetProcessMap is Access.GetMap. A member refuses a read or a transaction by the map that it returns.
+	GetProcessMap func() *placement.Map
 }
 
 // Dial does not wait for a connection.
@@ -70,7 +72,7 @@ func Dial(access Access) (Database, error) {
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 20 * time.Second}),
 			grpc.WithNoProxy(),
-			grpc.WithChainUnaryInterceptor(access.addIdentityHeaders, skipLeaderlessMembers, storeResponseHeader),
+			grpc.WithChainUnaryInterceptor(addVersionHeader, skipLeaderlessMembers, storeResponseHeader),
 			// gRPC verifies the certificate against the authority, and ignores TLS.ServerName.
 			grpc.WithAuthority(access.TLS.ServerName),
 		},
@@ -78,7 +80,7 @@ func Dial(access Access) (Database, error) {
 	if err != nil {
 		return Database{}, fmt.Errorf("connect to control plane %v: %w", access.Endpoints, err)
 	}
-	return Database{etcd}, nil
+	return Database{Etcd: etcd, GetProcessMap: access.GetMap}, nil
 }
 
 // skipLeaderlessMembers is a grpc.UnaryClientInterceptor. A member that is cut off from the others answers pings, but
@@ -103,7 +105,7 @@ func skipLeaderlessMembers(ctx context.Context, method string, request, reply an
 func (d Database) Commit(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	response, err := d.Etcd.Txn(ctx).If(conditions...).Then(operations...).Commit()
+	response, err := d.Etcd.Txn(d.addMapHeaders(ctx)).If(conditions...).Then(operations...).Commit()
 	if err != nil {
 		return nil, d.WrapError(err)
 	}
@@ -114,7 +116,7 @@ func (d Database) Commit(ctx context.Context, conditions []clientv3.Cmp, operati
 func (d Database) ReadKeys(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	response, err := d.Etcd.Get(ctx, key, options...)
+	response, err := d.Etcd.Get(d.addMapHeaders(ctx), key, options...)
 	if err != nil {
 		return nil, d.WrapError(err)
 	}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/placement"
 )
 
 // The gRPC headers with which a process identifies itself. Version 1 sends none.
@@ -20,27 +19,22 @@ const (
 	MapFormatHeader = "ecstore-map-format"
 )
 
-type processMapKey struct{}
-
-// WithProcessMap returns a context whose requests use getMap instead of Access.GetMap, for servers that share a connection.
-func WithProcessMap(ctx context.Context, getMap func() *placement.Map) context.Context {
-	return context.WithValue(ctx, processMapKey{}, getMap)
+// addVersionHeader is a grpc.UnaryClientInterceptor.
+func addVersionHeader(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return invoke(metadata.AppendToOutgoingContext(ctx, VersionHeader, strconv.Itoa(int(format.Latest))), method, request, reply, connection, options...)
 }
 
-// addIdentityHeaders is a grpc.UnaryClientInterceptor.
-func (a Access) addIdentityHeaders(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	ctx = metadata.AppendToOutgoingContext(ctx, VersionHeader, strconv.Itoa(int(format.Latest)))
-	var m *placement.Map
-	if getMap, isSet := ctx.Value(processMapKey{}).(func() *placement.Map); isSet {
-		m = getMap()
-	} else if a.GetMap != nil {
-		m = a.GetMap()
+// addMapHeaders is no interceptor, because the storage servers of a host share a connection and each has its own map.
+func (d Database) addMapHeaders(ctx context.Context) context.Context {
+	if d.GetProcessMap == nil {
+		return ctx
 	}
-	if m != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, ClusterIDHeader, m.ClusterID,
-			MapVersionHeader, strconv.FormatUint(m.Version, 10), MapFormatHeader, strconv.Itoa(int(m.ClusterVersion)))
+	m := d.GetProcessMap()
+	if m == nil {
+		return ctx
 	}
-	return invoke(ctx, method, request, reply, connection, options...)
+	return metadata.AppendToOutgoingContext(ctx, ClusterIDHeader, m.ClusterID,
+		MapVersionHeader, strconv.FormatUint(m.Version, 10), MapFormatHeader, strconv.Itoa(int(m.ClusterVersion)))
 }
 
 // CatalogConfirmedHeader is in the gRPC responses of a member whose logConfirmation is set.

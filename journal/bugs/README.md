@@ -252,6 +252,8 @@ Older files use [older terms](../README.md).
 - [Two control planes assign one node ID](two-control-planes-assign-one-node-id.md)
 - [A proxy's upload dropped a key that it could not decrypt](upload-drops-an-undecrypted-key.md)
 - [A process could miss the changes of a restored control plane](watch-begins-on-a-replaced-control-plane.md)
+- [A node command reported a change that a minority had just undone](minority-undoes-a-running-command.md)
+- [The disks of a storage host could write to the control plane of another cluster](hosted-disks-bypass-the-member-filter.md)
 
 ## Control members
 

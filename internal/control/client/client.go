@@ -105,7 +105,7 @@ func newClient(options Options) *Client {
 		ReadClocks: ReadSystemClocks, refreshRequests: make(chan struct{}, 1), subscribers: map[chan struct{}]struct{}{},
 		logChecks: make(chan struct{}, 1),
 	}
-	c.Lifetime, c.cancel = context.WithCancel(control.WithProcessMap(context.Background(), c.findMap))
+	c.Lifetime, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
@@ -115,7 +115,7 @@ func Connect(ctx context.Context, options Options) (_ *Client, err error) {
 	c := newClient(options)
 	options.GetMap, options.IsProxy = c.findMap, options.WithCatalog
 	if options.Host != nil {
-		c.Database = options.Host.mirror.Database
+		c.Database = control.Database{Etcd: options.Host.mirror.Etcd, GetProcessMap: c.findMap}
 	} else if c.Database, err = control.Dial(options.Access); err != nil {
 		return nil, err
 	}

@@ -2,9 +2,12 @@ package member
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control"
 )
 
 func (c *restorableCluster) listHostedServers() []*restartableServer {
@@ -48,4 +51,17 @@ func TestRunningDisksOfAHostUploadTheirMapAfterARollback(t *testing.T) {
 	for _, server := range c.listHostedServers() {
 		require.GreaterOrEqual(t, server.client.GetMap().Version, changed.Version)
 	}
+}
+
+func TestDiskOfAHostWritesNothingToTheControlPlaneOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	c, other := startRestorableCluster(t), startRestorableCluster(t)
+	c.control.restartIn(other.control.copyState())
+	disk := c.listHostedServers()[0].client
+	var err error
+	waitUntil(t, "an answer of the other control plane", func() bool {
+		_, err = disk.Commit(t.Context(), nil, control.PutIncarnation(1, 1))
+		return err == nil || strings.Contains(err.Error(), "cluster_id")
+	})
+	require.ErrorContains(t, err, c.clusterID)
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -66,7 +67,9 @@ func (o *Operator) ChangeMembership(ctx context.Context, preview func(*placement
 		return nil, err
 	}
 	stored, err := change.confirm(ctx, m)
-	if err != nil {
+	if errors.Is(err, control.ErrMembershipPaused) {
+		return nil, fmt.Errorf("a server has uploaded a map that may have undone the change, so check it and repeat the command: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the change is in map_version=%d and takes effect, but a restore can lose it until a majority has stored it: %w", m.Version, err)
 	}
 	return stored, nil
@@ -88,7 +91,8 @@ func (c *MembershipChange) confirm(ctx context.Context, m *placement.Map) (*plac
 		var err error
 		m, err = c.operator.UpdateMap(ctx, func(current *placement.Map) error {
 			current.CommandSequence = max(current.CommandSequence, nextSequence)
-			return nil
+			// Such a map can still replace m until the last step. Its upload pauses membership in the same transaction.
+			return c.operator.checkMembershipIsResumed(ctx)
 		})
 		if err != nil {
 			return nil, err
