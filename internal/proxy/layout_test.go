@@ -144,18 +144,20 @@ func TestPiecesGrowToWholeRunsOnlyOnQuickLinks(t *testing.T) {
 			limitLinks(cluster, megabits)
 			body := generateBody(blockCount * blockLength)
 			p := newCachingProxy(cluster, 0)
-			// How soon the pieces of the first PUT grow depends on the order of its acknowledgements, so only the second counts.
-			require.NoError(t, putBody(p, layerKey, bytes.NewReader(body), len(body)))
-			time.Sleep(50 * time.Millisecond)
-			firstCount := cluster.Nodes[0].GetClientRequestCount()
-			require.NoError(t, putBody(p, layerKey, bytes.NewReader(body), len(body)))
 			// The count includes up to three requests of the commit.
-			requestCount := int(cluster.Nodes[0].GetClientRequestCount() - firstCount)
-			if megabits == 0 {
-				require.LessOrEqual(t, requestCount, blockCount+3)
-			} else {
-				require.GreaterOrEqual(t, requestCount, 3*blockCount)
+			countRequestsOfPut := func() int {
+				initialCount := cluster.Nodes[0].GetClientRequestCount()
+				require.NoError(t, putBody(p, layerKey, bytes.NewReader(body), len(body)))
+				return int(cluster.Nodes[0].GetClientRequestCount() - initialCount)
 			}
+			firstCount := countRequestsOfPut()
+			if megabits != 0 {
+				require.GreaterOrEqual(t, firstCount, 3*blockCount)
+				return
+			}
+			// How soon the pieces of the first PUT grow depends on the order of its acknowledgements.
+			time.Sleep(50 * time.Millisecond)
+			require.LessOrEqual(t, countRequestsOfPut(), blockCount+3)
 		})
 	}
 }
