@@ -54,8 +54,8 @@ type bulkTier struct {
 	// mover moves records from flash. It has its own goroutine, so that the backlog does not wait for a long compaction.
 	mover compactor
 
-	// readCount counts the blocking reads of fragments.
-	readCount atomic.Int64
+	// readCount counts the blocking reads of fragments, and begunSegmentCount the segments that both writers have begun in this boot.
+	readCount, begunSegmentCount atomic.Int64
 	// isBacklogged refuses large fragments, and isFailing says that the latest write has failed.
 	isBacklogged, isFailing   atomic.Bool
 	movedBytes, promotedBytes atomic.Int64

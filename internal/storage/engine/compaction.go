@@ -170,7 +170,7 @@ func (s *Store) markRecordDamaged(r *logrecord.Record, cause error) error {
 func (c *compaction) copyRecord(location protocol.Location, encoded []byte) (protocol.Location, error) {
 	s, w := c.store, c.output
 	if len(c.moves) == 0 {
-		if err := w.outputTier.noteWrite(s.ensureSegment(w)); err != nil {
+		if err := w.outputTier.noteWrite(s.ensureRecentSegment(w)); err != nil {
 			return protocol.Location{}, err
 		}
 		c.group = w.beginGroup()
@@ -205,12 +205,13 @@ func (c *compaction) flush() error {
 		return err
 	}
 	t.capacity.victimBytes.Store(max(t.capacity.victimBytes.Load()-int64(len(group)), 0))
+	s.mutex.Lock()
+	w.active.lastRecord = moves[len(moves)-1].destination
 	if c.isGroupUnsorted {
 		c.isGroupUnsorted = false
-		s.mutex.Lock()
 		s.space.setUnsorted(w.active, true)
-		s.mutex.Unlock()
 	}
+	s.mutex.Unlock()
 	var o operation
 	ahead := c.newLookahead()
 	for _, move := range moves {

@@ -36,6 +36,8 @@ type logWriter struct {
 	active *segment
 	file   vfs.File
 	offset uint32
+	// segmentNumber is bulkTier.begunSegmentCount as of the beginning of active, if that is a bulk segment.
+	segmentNumber int64
 	// previous is where the log ended when active was begun, or NoPredecessor.
 	previous logrecord.Position
 	buffer   []byte

@@ -132,6 +132,9 @@ func (op *opener) loadSegments() error {
 		indexed[id] = &segment{id: id, liveBytes: value.ReadSize()}
 		isSorted := value.Len() != 0 && value.ReadBool()
 		indexed[id].isUnsorted = s.bulk != nil && !isSorted
+		if value.Len() != 0 {
+			indexed[id].lastRecord = protocol.Location{Segment: id, Offset: value.ReadUvarint32(), Length: value.ReadUvarint32()}
+		}
 	})
 	if err != nil {
 		return err
@@ -182,6 +185,9 @@ func (op *opener) loadSegmentFiles(t *tier, indexed map[uint64]*segment) error {
 		} else if g.fileBytes < g.liveBytes {
 			s.space.noteMissingSegment(g)
 		}
+	}
+	if t.isBulk() {
+		op.verifySegmentEnds(ids)
 	}
 	return nil
 }

@@ -43,6 +43,8 @@ type segment struct {
 	isActive  bool
 	// isUnsorted says that the segment may have live records that belong in the other tier. It is false if there is only one.
 	isUnsorted bool
+	// lastRecord is zero unless a compaction has written the segment.
+	lastRecord protocol.Location
 	// generation is that of the checkpoint that records the latest change.
 	generation generation
 	// readableUntil is the end of the grace period of the last record that was retired.
@@ -83,13 +85,14 @@ func (r *retiredBytes) getSum(now time.Duration) (byteCount int64) {
 
 func (g *segment) getPath() string { return g.tier.getPath(g.id) }
 
-// putSegment stores the live bytes of g, and with a bulk tier whether it is sorted. It requires Store.mutex.
+// putSegment stores the live bytes of g, and with a bulk tier whether it is sorted and its last record. It requires Store.mutex.
 func (c *checkpoint) putSegment(g *segment) {
 	c.value = c.value[:0]
 	if g.liveBytes != 0 {
 		c.value = codec.AppendUvarint(c.value, uint64(g.liveBytes))
-		if g.tier.store.bulk != nil && !g.isUnsorted {
-			c.value = codec.AppendBool(c.value, true)
+		if g.tier.store.bulk != nil {
+			c.value = codec.AppendBool(c.value, !g.isUnsorted)
+			c.value = codec.AppendUvarint(codec.AppendUvarint(c.value, uint64(g.lastRecord.Offset)), uint64(g.lastRecord.Length))
 		}
 	}
 	c.Put(indexdb.FormatNumericKey(indexdb.TableSegment, g.id), c.value)
@@ -109,10 +112,15 @@ type segmentTable struct {
 	isClosed bool
 }
 
+// add gives a counter to the segment that has live records, or else to the first one. Two share a counter only if the hard disk
+// has been used with another copy of the flash directory.
 func (t *segmentTable) add(g *segment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID[g.id], t.ids[logrecord.GetSegmentCounter(g.id)] = g, g.id
+	t.byID[g.id] = g
+	if counter := logrecord.GetSegmentCounter(g.id); t.ids[counter] == 0 || g.liveBytes != 0 {
+		t.ids[counter] = g.id
+	}
 }
 
 // findID returns the ID of the segment with counter, or 0.
@@ -214,7 +222,9 @@ func (t *segmentTable) tryRemove(g *segment) bool {
 	}
 	t.closeFile(g)
 	delete(t.byID, g.id)
-	delete(t.ids, logrecord.GetSegmentCounter(g.id))
+	if counter := logrecord.GetSegmentCounter(g.id); t.ids[counter] == g.id {
+		delete(t.ids, counter)
+	}
 	return true
 }
 
