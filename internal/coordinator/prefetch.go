@@ -20,7 +20,7 @@ func (r *Run) PrefetchReceive(token uint32) {
 	prefetch.OwnRange(address+unsafe.Offsetof(r.heldReplies)+slot*unsafe.Sizeof(heldReply{}), unsafe.Sizeof(heldReply{}))
 }
 
-// prefetchEvent precedes an event that may call the Operation.
+// prefetchEvent precedes an event that may call the Operation. It requires an Operation, because Prepare writes without the mutex.
 func (r *Run) prefetchEvent() {
 	prefetch.OwnRange(uintptr(unsafe.Pointer(r)), unsafe.Offsetof(r.heldReplies))
 	prefetch.LoadValue((*[protocol.SlotCount]*Node)(r.Nodes[:]))

@@ -98,11 +98,11 @@ func (r *Run) checkLanding() {
 // handleTimer goes by the schedule alone, so a call left over from an earlier use does no harm.
 func (r *Run) handleTimer() {
 	r.mutex.Lock()
-	r.prefetchEvent()
 	if r.operation == nil || r.postponeEvents() {
 		r.mutex.Unlock()
 		return
 	}
+	r.prefetchEvent()
 	r.references++
 	defer r.dropReference()
 	s := &r.schedule

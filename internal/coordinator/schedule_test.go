@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/rpc"
 )
 
 func TestPieceInTransitPostponesAllButTheFirstReplyTimeoutAfterADeadlineWasSent(t *testing.T) {
@@ -57,4 +59,15 @@ func TestLateLandingIsNotRepeatedAfterAnAcceptOrACommit(t *testing.T) {
 		require.True(t, isExpired, name)
 		require.Equal(t, name == "prepare", canLandAgain, name)
 	}
+}
+
+// The race detector fails this test if a timer that is left over from an earlier use reads what Prepare writes.
+func TestLeftoverTimerDoesNotRaceWithPrepare(t *testing.T) {
+	f := newFixture(t, 0)
+	var run Run
+	var timer sync.WaitGroup
+	timer.Go(run.handleTimer)
+	run.Prepare(f.cluster, "key", rpc.LaneInteractive, PurposeWrite)
+	timer.Wait()
+	require.Nil(t, run.operation)
 }
