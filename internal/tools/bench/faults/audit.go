@@ -21,8 +21,8 @@ import (
 const (
 	// maxDiskRatio bounds the disk use of an idle cluster, relative to the coded size of its objects.
 	maxDiskRatio = 1.3
-	// maxTieredDiskRatio replaces it with flash directories, because a hard disk keeps 50% of garbage instead of 10%.
-	maxTieredDiskRatio = 1.7
+	// maxHardDiskRatio replaces it for the hard disk beside a flash directory, which keeps 50% of garbage instead of 10%.
+	maxHardDiskRatio = 1.7
 	// maxObjectOverheadBytes is the alternative bound for small objects, beyond their coded size. Each of the
 	// 14 servers keeps a key state and a record header per object, whatever its size.
 	maxObjectOverheadBytes = 6500
@@ -45,7 +45,8 @@ type Audit struct {
 	// DiskBytes is the space allocated to the storage servers' directories.
 	DiskBytes int64   `json:"disk_bytes"`
 	Seconds   float64 `json:"seconds"`
-	hasFlash  bool
+	// hardDiskBytes is the part of DiskBytes that servers with a flash directory have outside of it.
+	hardDiskBytes int64
 	// Error is empty if and only if the audit passed.
 	Error string `json:"error,omitempty"`
 }
@@ -67,7 +68,6 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 		return err
 	}
 	servers := cluster.FilterByRole(clusterfile.RoleStorage)
-	_, a.hasFlash = servers[0].LookupFlag("--flash-quota")
 	formatStoreKey, err := resolveStoreKeys(ctx, servers[0], dataset)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 		if keys, err = a.inspectKeys(ctx, servers[0], keys); err != nil {
 			return err
 		}
-		if a.DiskBytes, err = measureDiskUse(servers); err != nil {
+		if a.DiskBytes, a.hardDiskBytes, err = measureDiskUse(servers); err != nil {
 			return err
 		}
 		err = a.checkLimits()
@@ -94,12 +94,10 @@ func (a *Audit) checkLimits() error {
 	if a.IncompleteKeyCount > 0 {
 		return fmt.Errorf("%d keys are neither complete nor absent, such as %q", a.IncompleteKeyCount, a.IncompleteSamples[0].Key)
 	}
-	maxRatio := maxDiskRatio
-	if a.hasFlash {
-		maxRatio = maxTieredDiskRatio
-	}
+	// Each tier is held to its own ratio, so that the garbage allowed on the hard disks hides no leak on flash.
+	maxRatio := maxDiskRatio + (1-maxDiskRatio/maxHardDiskRatio)*float64(a.hardDiskBytes)/float64(max(a.CodedBytes, 1))
 	if float64(a.DiskBytes) > maxRatio*float64(a.CodedBytes) && a.DiskBytes-a.CodedBytes > maxObjectOverheadBytes*int64(a.CompleteKeyCount) {
-		return fmt.Errorf("disk_bytes=%d exceeds %g times coded_bytes=%d, and coded_bytes plus %d bytes for each of %d objects",
+		return fmt.Errorf("disk_bytes=%d exceeds %.3g times coded_bytes=%d, and coded_bytes plus %d bytes for each of %d objects",
 			a.DiskBytes, maxRatio, a.CodedBytes, maxObjectOverheadBytes, a.CompleteKeyCount)
 	}
 	return nil
@@ -156,7 +154,21 @@ func (a *Audit) countConvergedKey(report *inspect.Report) bool {
 	return true
 }
 
-func measureDiskUse(servers []*clusterfile.Process) (byteCount int64, err error) {
+func measureDiskUse(processes []*clusterfile.Process) (diskBytes, hardDiskBytes int64, err error) {
+	for _, process := range processes {
+		byteCount, walkErr := measureDirectory(process.DataDirectory)
+		diskBytes, err = diskBytes+byteCount, errors.Join(err, walkErr)
+		for _, server := range process.ListServers() {
+			if server.FlashDirectory != "" {
+				byteCount, walkErr = measureDirectory(filepath.Join(server.Directory, "store"))
+				hardDiskBytes, err = hardDiskBytes+byteCount, errors.Join(err, walkErr)
+			}
+		}
+	}
+	return diskBytes, hardDiskBytes, err
+}
+
+func measureDirectory(directory string) (byteCount int64, err error) {
 	addFile := func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -170,8 +182,6 @@ func measureDiskUse(servers []*clusterfile.Process) (byteCount int64, err error)
 		}
 		return err
 	}
-	for _, server := range servers {
-		err = errors.Join(err, filepath.WalkDir(server.DataDirectory, addFile))
-	}
+	err = filepath.WalkDir(directory, addFile)
 	return byteCount, err
 }

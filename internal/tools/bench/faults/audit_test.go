@@ -15,3 +15,11 @@ func TestDiskBoundIsTheLargerOfTheRatioAndTheObjectOverhead(t *testing.T) {
 		require.ErrorContains(t, audit.checkLimits(), "disk_bytes")
 	}
 }
+
+func TestOnlyHardDisksMayHaveMoreGarbage(t *testing.T) {
+	// Each tier has 1,000,000 coded bytes.
+	audit := Audit{CodedBytes: 2_000_000, DiskBytes: 1_299_000 + 1_699_000, hardDiskBytes: 1_699_000}
+	require.NoError(t, audit.checkLimits())
+	audit.DiskBytes, audit.hardDiskBytes = 1_900_000+1_000_000, 1_000_000
+	require.ErrorContains(t, audit.checkLimits(), "disk_bytes")
+}
