@@ -12,8 +12,6 @@ type PendingGet interface {
 	// before Advance returns, and Advance must be called again after both. Otherwise result and err are those of Store.Get,
 	// and the PendingGet must not be used again.
 	Advance(result *Object) (isDone bool, err error)
-	// PrefetchState may precede a call of Advance, and starts to load its memory into the processor's cache.
-	PrefetchState()
 }
 
 // Resumer learns that a PendingGet can advance.

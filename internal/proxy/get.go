@@ -19,13 +19,8 @@ import (
 // readCall is the pooled state of one read.
 type readCall struct {
 	transfer.Sink
-	run  coordinator.Run
-	read budgetedRead
-	readContext
-}
-
-// readContext is what a readCall keeps for finishRead.
-type readContext struct {
+	run   coordinator.Run
+	read  budgetedRead
 	entry *cacheEntry
 	// entryMemory may back entry, and so the marker of the result.
 	entryMemory cacheEntry

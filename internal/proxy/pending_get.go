@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/transfer"
 )
@@ -62,16 +61,6 @@ func (p *Proxy) Get(request object.GetRequest) (result object.Object, err error)
 func (g *pendingGet) Complete(err error) {
 	g.err = err
 	g.resumer.Resume()
-}
-
-// PrefetchState implements object.PendingGet.
-func (g *pendingGet) PrefetchState() {
-	prefetch.OwnValue(g)
-	if call := g.call; call != nil {
-		prefetch.OwnValue(&call.Sink)
-		prefetch.OwnValue(&call.readContext)
-		call.read.PrefetchResult()
-	}
 }
 
 // Advance implements object.PendingGet.

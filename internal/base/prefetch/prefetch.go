@@ -35,17 +35,3 @@ func OwnInterface(value any, byteCount uintptr) {
 func LoadValue[T any](pointer *T) {
 	LoadRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
 }
-
-// maxSliceBytes bounds the prefetching of a slice. The processor continues a sequential access by itself.
-const maxSliceBytes = 8 * LineBytes
-
-// LoadSlice prefetches the start of elements.
-func LoadSlice[T any](elements []T) { LoadRange(getSliceRange(elements)) }
-
-// OwnSlice is LoadSlice for memory that will be written.
-func OwnSlice[T any](elements []T) { OwnRange(getSliceRange(elements)) }
-
-func getSliceRange[T any](elements []T) (address, byteCount uintptr) {
-	first := unsafe.SliceData(elements)
-	return uintptr(unsafe.Pointer(first)), min(uintptr(len(elements))*unsafe.Sizeof(*first), maxSliceBytes)
-}

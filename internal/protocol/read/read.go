@@ -6,7 +6,6 @@ import (
 
 	"ecstore/internal/base/invariants"
 	"ecstore/internal/base/mutation"
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
 )
@@ -144,14 +143,6 @@ func (r *Read) Init(route quorum.Route, options Options) {
 
 // Result returns the state that a successful Read chose. It is not live for an absent key.
 func (r *Read) Result() *protocol.State { return &r.result }
-
-// PrefetchResult starts to load what the caller of a finished Read uses, which the replies have left on other processors.
-func (r *Read) PrefetchResult() {
-	prefetch.LoadValue(&r.result)
-	prefetch.LoadValue(&r.sources)
-	prefetch.LoadValue(&r.wholeCopy)
-	prefetch.LoadValue(&r.agreement.isOpen)
-}
 
 // GetRequestCount returns the number of requests sent so far.
 func (r *Read) GetRequestCount() int { return r.sources.requestCount }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/policy"
@@ -38,12 +37,6 @@ func (s *Server) getObject(r *request) error {
 
 // ContinueRequest implements httpserver.Continuation.
 func (r *request) ContinueRequest() { r.server.endHandler(r, r.server.advanceGet(r)) }
-
-// PrefetchState implements httpserver.Continuation.
-func (r *request) PrefetchState() {
-	prefetch.OwnValue(r)
-	r.pendingGet.PrefetchState()
-}
 
 func (s *Server) advanceGet(r *request) error {
 	isDone, err := r.pendingGet.Advance(&r.result)

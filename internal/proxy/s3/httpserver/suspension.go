@@ -1,13 +1,9 @@
 package httpserver
 
-import "ecstore/internal/base/prefetch"
-
 // Continuation is the rest of a handler that has called Exchange.Suspend.
 type Continuation interface {
 	// ContinueRequest has the duties of a handler, and so may suspend the request again.
 	ContinueRequest()
-	// PrefetchState precedes ContinueRequest, which often runs on another processor than the handler did.
-	PrefetchState()
 }
 
 // Suspend lets the handler return without a response, so that the request waits without a goroutine. One call of
@@ -20,12 +16,4 @@ func (e *Exchange) Resume() {
 	if w := e.worker; w.arrivalCount.Add(1) == 2 {
 		w.server.workers.submitWorker(w)
 	}
-}
-
-// prefetchRequest overlaps the cache misses of a request that continues.
-func (w *worker) prefetchRequest() {
-	prefetch.OwnValue(w.connection)
-	prefetch.LoadSlice(w.head)
-	prefetch.LoadSlice(w.exchange.Headers)
-	prefetch.OwnSlice(w.exchange.headerLines[:cap(w.exchange.headerLines)])
 }

@@ -18,8 +18,6 @@ type suspendedEcho struct {
 	resume          func(*Exchange)
 }
 
-func (*suspendedEcho) PrefetchState() {}
-
 func (s *suspendedEcho) ContinueRequest() {
 	if s.suspensionCount == 0 {
 		handleTestRequest(s.exchange)

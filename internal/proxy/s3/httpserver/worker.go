@@ -143,8 +143,6 @@ func (w *worker) continueRequest() {
 	continuation := w.continuation
 	w.continuation = nil
 	w.arrivalCount.Store(0)
-	w.prefetchRequest()
-	continuation.PrefetchState()
 	continuation.ContinueRequest()
 }
 

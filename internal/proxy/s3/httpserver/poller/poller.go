@@ -10,13 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/cpuload"
-	"ecstore/internal/base/finetimer"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -27,23 +24,17 @@ const (
 
 // Poller delivers the events of Sockets, each of which has an owner of type T.
 type Poller[T any] struct {
+	file        *os.File
 	descriptor  int
 	handleInput func(owners []T)
-	// stopped is closed when the goroutine of New ends.
-	stopped chan struct{}
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor.
 	sockets []*Socket[T]
-	// registration is a duplicate of descriptor in the runtime's poller. It is nil while the polls are paced, because each
-	// event would otherwise still wake the thread that waits there.
-	registration *os.File
-	isClosed     atomic.Bool
 
 	lastGeneration atomic.Int32
 
 	// The goroutine of New owns the other fields.
-	pacer   pacer
 	events  [maxBatchLength]unix.EpollEvent
 	targets [maxBatchLength]*Socket[T]
 	owners  [maxBatchLength]T
@@ -57,76 +48,22 @@ func New[T any](handleInput func(owners []T)) (*Poller[T], error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	// os.NewFile registers only a non-blocking descriptor with the runtime's poller.
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+	modeError := unix.SetNonblock(descriptor, true)
+	p := &Poller[T]{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor, handleInput: handleInput}
+	raw, err := p.file.SyscallConn()
+	if err != nil || modeError != nil {
+		return nil, errors.Join(modeError, err, p.Close())
 	}
-	p := &Poller[T]{descriptor: descriptor, handleInput: handleInput, stopped: make(chan struct{})}
-	go p.runPolls()
+	go raw.Read(func(uintptr) (isDone bool) {
+		for p.deliverEvents() == maxBatchLength {
+		}
+		return false
+	})
 	return p, nil
 }
 
 // Close must follow the Close of all sockets.
-func (p *Poller[T]) Close() error {
-	if p.isClosed.Swap(true) {
-		return os.ErrClosed
-	}
-	p.endRegistration()
-	<-p.stopped
-	return unix.Close(p.descriptor)
-}
-
-func (p *Poller[T]) runPolls() {
-	defer close(p.stopped)
-	var timer finetimer.Timer
-	defer timer.Close()
-	for !p.isClosed.Load() {
-		if p.pacer.interval > 0 {
-			timer.SleepFor(p.pacer.interval)
-		} else if p.pollOnEvents() != nil {
-			time.Sleep(maxPollInterval) // The process may have no free descriptor.
-		}
-		p.pollSockets()
-	}
-}
-
-// pollOnEvents returns once the pacer has an interval, or the Poller is closed.
-func (p *Poller[T]) pollOnEvents() error {
-	duplicate, err := unix.FcntlInt(uintptr(p.descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	file := os.NewFile(uintptr(duplicate), "epoll")
-	p.mutex.Lock()
-	p.registration = file
-	p.mutex.Unlock()
-	defer p.endRegistration()
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Read(func(uintptr) (isDone bool) {
-		p.pollSockets()
-		return p.pacer.interval > 0 || p.isClosed.Load()
-	})
-}
-
-func (p *Poller[T]) endRegistration() {
-	p.mutex.Lock()
-	file := p.registration
-	p.registration = nil
-	p.mutex.Unlock()
-	if file != nil {
-		file.Close()
-	}
-}
-
-func (p *Poller[T]) pollSockets() {
-	totalCount := 0
-	for eventCount := maxBatchLength; eventCount == maxBatchLength; totalCount += eventCount {
-		eventCount = p.deliverEvents()
-	}
-	p.pacer.recordEvents(totalCount, time.Now(), cpuload.GetUtilization)
-}
+func (p *Poller[T]) Close() error { return p.file.Close() }
 
 func (p *Poller[T]) deliverEvents() (eventCount int) {
 	// Without a timeout, the call fails only for an invalid argument.
