@@ -185,7 +185,7 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 }
 
 // admitKey reports whether a read that has missed key should insert its result. A full cache admits a key only at its second
-// recent miss, because most keys of a long tail would be evicted unread. journal/read-path.md has the gain.
+// recent miss, because most keys of a long tail would be evicted unread. journal/request-batches.md has the gain.
 func (c *cache) admitKey(key string) bool {
 	if limit := c.limit.Load(); c.weight.Load() < limit-limit/16 {
 		return true

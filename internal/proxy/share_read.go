@@ -41,10 +41,10 @@ type roundMember struct {
 	resumer object.Resumer
 	step    getStep
 	// slot is not nil for the first member of a round, until endRound.
-	slot   *readSlot
-	next   *roundMember
+	slot *readSlot
+	next *roundMember
 	// run is set by offerRound.
-	run stagedRun
+	run    stagedRun
 	result object.Object
 	err    error
 }
