@@ -79,6 +79,19 @@ The feed delivered 16,600 to 18,500 events per second, with a median lag of 0.79
 
 The runs with a feed were faster, so this comparison is confounded and does not isolate the cost. They pause for 2 to 3 s after the preload while the feed starts, and the reader is a second writing tenant. Either may change the write limiter.
 
+A second comparison (9e4f187f with `--feed`, c47dfc9d without, 128 partitions) ran `TILE_KEYS=20000 tiles@1000c:1:2,1024c:2:8,55000:1:6`, so that the measured loads do not follow the preload.
+
+| Measurement | Without a feed | With a feed |
+|---|---|---|
+| Closed loop: thousand operations per second | 67.6, 86.0, 94.5 | 88.1, 85.7, 96.9 |
+| Closed loop: CPU µs per operation | 275, 229, 215 | 231, 229, 212 |
+| Closed loop: p99 of the lag in s | | 1.29, 1.33, 1.29 |
+| 55,000 per second: CPU µs per operation | 318, 313, 318 | 314, 321, 313 |
+| 55,000 per second: p99 of GETs in ms | 13.2, 5.1, 4.8 | 20.0, 5.9, 7.0 |
+| 55,000 per second: p99 of writes in ms | 118, 20, 17 | 81, 21, 52 |
+
+The cost in throughput and CPU is below the noise of the host. The p99 of GETs at the fixed rate was higher with a feed in all three pairs.
+
 In CPU profiles on 4 shared cores, the feed took 2.5% of a proxy and 1% of a server with 128 partitions. With 4,096 partitions and only 8,600 operations per second it took 6.6% and 13%, because the scans cost about a quarter of a core whatever the load.
 
 | Condition, on 4 shared cores | p99 of the lag |
