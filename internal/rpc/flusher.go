@@ -2,11 +2,9 @@ package rpc
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -102,15 +100,6 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 		f.mutex.Lock()
 		links, f.scheduled = f.scheduled, links[:0]
 		f.mutex.Unlock()
-		if ablation.Get('w') != 0 && len(links) > 8 {
-			others := slices.Clone(links[len(links)/2:])
-			links = links[:len(links)/2]
-			go func() {
-				for _, l := range others {
-					l.flushScheduled()
-				}
-			}()
-		}
 		for _, l := range links {
 			frameCount, callCount := l.flushScheduled()
 			f.pacer.recordWrite(l, frameCount, callCount)

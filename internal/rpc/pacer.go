@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/prefetch"
 )
@@ -98,9 +97,6 @@ func (p *pacer) updateInterval(now time.Duration) {
 	latency, isOverloaded := p.congestion.getReplyLatency()
 	interval := max(p.window.computeSweepInterval(elapsed, cpuload.GetUtilization()),
 		computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.window.frameCount, isOverloaded))
-	if fixed := ablation.GetMicros('s'); fixed != 0 && p.congestion.getLatency.Load() != nil {
-		interval = fixed
-	}
 	p.interval.Store(int64(interval))
 	p.windowStartTime, p.window = now, traffic{}
 }

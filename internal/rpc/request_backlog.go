@@ -1,9 +1,6 @@
 package rpc
 
-import (
-	"ecstore/internal/base/ablation"
-	"ecstore/internal/base/buffer"
-)
+import "ecstore/internal/base/buffer"
 
 // When a stalled sync ends, thousands of changes take their next step at once. So that reads do not queue behind them, the
 // reader handles deferrable requests in short turns, between which it reads on and handles the others.
@@ -41,7 +38,7 @@ func (b *requestBacklog) releaseRequests(count int) {
 // separateRequests divides c.requests. A few requests stay in their order, because none of them waits long.
 func (c *serverConnection) separateRequests() (urgent, deferred []Request) {
 	isDeferrable := c.dialed.config.IsDeferrable
-	if isDeferrable == nil || ablation.Get('r') != 0 && len(c.backlog.requests) == 0 || c.lane != LaneInteractive || len(c.requests) <= MaxBatchLength && len(c.backlog.requests) == 0 {
+	if isDeferrable == nil || c.lane != LaneInteractive || len(c.requests) <= MaxBatchLength && len(c.backlog.requests) == 0 {
 		return c.requests, nil
 	}
 	urgent, c.deferred = c.requests[:0], c.deferred[:0]

@@ -1,9 +1,6 @@
 package diskio
 
 import (
-	"time"
-
-	"ecstore/internal/base/ablation"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,9 +22,6 @@ type Overlay struct {
 // multiple of chunkBytes in the file, because only an aligned write gets a folio of its size in the page cache.
 // overlays must be in ascending order, and must not overlap.
 func WriteAndSync(file vfs.File, data []byte, offset, chunkBytes int64, overlays ...Overlay) error {
-	if stall := time.Duration(ablation.Get('z'))*time.Millisecond - time.Duration(time.Now().UnixNano())%time.Second; stall > 0 {
-		time.Sleep(stall)
-	}
 	for position, chunkStart := 0, offset; ; {
 		source := data[position:]
 		if len(overlays) > 0 && position < overlays[0].Start {
