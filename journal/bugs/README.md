@@ -143,6 +143,7 @@ Older files use [older terms](../README.md).
 ## Disks and the storage engine
 
 - [An old copy of one of a server's two directories went unnoticed](old-copy-of-one-directory.md)
+- [Large uploads filled the flash, and tile PUTs were refused](large-uploads-fill-the-flash.md)
 - [A scrub marked a rebuilt fragment as damaged](scrub-marks-a-rebuilt-fragment.md)
 - [One flipped bit in the manifest of the index freed live segments](corrupt-manifest-frees-segments.md)
 - [Any damage erased a server's partition views](damage-erases-partition-views.md)

@@ -28,13 +28,16 @@ const (
 	// With bulkGarbageShare, uniform overwrites write each byte 1.7 times. With busyGarbageShare they would write it 3.2 times.
 	bulkGarbageShare = 0.5
 
-	// The next three constants are shares of the flash capacity. Above spillShare, small records move to the hard disk. The
+	// The next four constants are shares of the flash capacity. Above spillShare, small records move to the hard disk. The
 	// rest is for their garbage, and for the large records that have yet to move.
 	spillShare = 2.0 / 3
 	// Below promotionShare, small records move from the hard disk to flash.
 	promotionShare = 0.5
 	// Large fragments are refused while the unsorted segments exceed maxBacklogShare, so that they leave space for small ones.
 	maxBacklogShare = 1.0 / 8
+	// Large records also leave smallReserveShare unused, since admitted uploads and segments in their grace period can fill the
+	// rest. New large fragments leave twice that, which is less than spillShare and its garbage leave.
+	smallReserveShare = 1.0 / 16
 
 	// An idle store seals a log segment that has 1/idleSealDivisor of its size in live bytes, so that its large records move.
 	idleSealDivisor = 32
@@ -85,10 +88,22 @@ func (s *Store) IsOnHardDisk(fragment *protocol.Fragment) bool {
 	return s.bulk != nil && (logrecord.IsBlobLocation(fragment.Location) || s.segments.findTier(fragment.Location.Segment) == &s.bulk.tier)
 }
 
-// checkBacklog refuses a large fragment while the hard disk is behind. It admits the further pieces of an upload until the flash is full.
-func (s *Store) checkBacklog(r *logrecord.Record) error {
-	if s.bulk != nil && s.bulk.isBacklogged.Load() && r.HasFragmentBytes() && r.PieceOffset == 0 && isLargeRecord(r) && !object.IsCatalogKey(r.Key) {
-		return fmt.Errorf("%w: the records that have yet to move to the hard disk exceed share=%.3f of the flash quota", ErrOverloaded, maxBacklogShare)
+// checkBacklog refuses the large record o while the hard disk is behind, or while the flash has space only for small ones. The
+// further pieces of an upload are refused last, because that wastes the earlier ones.
+func (s *Store) checkBacklog(o *operation) error {
+	if s.bulk == nil || !o.HasFragmentBytes() || !isLargeRecord(&o.Record) || object.IsCatalogKey(o.Key) {
+		return nil
+	}
+	reservedShare := smallReserveShare
+	if o.PieceOffset == 0 {
+		if s.bulk.isBacklogged.Load() {
+			return fmt.Errorf("%w: the records that have yet to move to the hard disk exceed share=%.3f of the flash quota", ErrOverloaded, maxBacklogShare)
+		}
+		reservedShare *= 2
+	}
+	spareBytes := s.capacity.getUnclaimedBytes() - s.queue.getStatus().byteCount - int64(len(o.encoded))
+	if float64(spareBytes) < reservedShare*float64(s.capacity.disk.Load().capacityBytes) {
+		return fmt.Errorf("%w: spare_bytes=%d of the flash quota are reserved for small objects", ErrOverloaded, spareBytes)
 	}
 	return nil
 }

@@ -120,6 +120,8 @@ func (a *capacityAccount) divideSpace(disk *diskSpace) (spareBytes int64) {
 		usedBytes := fileBytes + freeFileBytes + indexBytes
 		disk.capacityBytes = max(min(s.options.FlashQuotaBytes, usedBytes+disk.availableBytes), 1)
 		disk.availableBytes = max(disk.capacityBytes-usedBytes, 0)
+		// The free files that exceed the quota are no space.
+		freeFileBytes = min(freeFileBytes, max(disk.capacityBytes-fileBytes-indexBytes, 0))
 	}
 	baseBytes := min(max(disk.capacityBytes/100, minControlBytes), maxControlBytes)
 	controlBytes := baseBytes + max(min(indexBytes, indexCopyBytes), indexBytes/2)
