@@ -16,8 +16,7 @@ under load, so **series B cannot resolve a difference of throughput below about 
 
 ## Result
 
-**None of this is in the product yet.** The two recommended changes are in commit b0cd67d, which is in the history but not in the tree. They were ready while two known losses
-were open, whose fixes come before any speed change, and they lack three alternating runs by themselves.
+Both recommended changes later entered the product [in another form](batching-by-load.md). Commit b0cd67d has them as they were measured here.
 
 | Change | Decision |
 |---|---|

@@ -227,8 +227,8 @@ if fewer than 1 in 64 of the uploads of the last quarter second found one. Requi
 | Side by side, proxy CPU-µs, in alternating positions | 253.2, 172.5, 182.8, 168.8 | 260.8, 167.0, 183.9, 163.1 |
 | Bytes allocated per operation there | 5,027, 3,208, 4,582, 3,412 | 4,686, 1,955, 3,080, 2,195 |
 
-The position of a proxy mattered more than its build, and the mean difference in CPU time is below 1%. **None is in the product yet.** Only the shared `Consensus` is recommended, for its garbage, and it waits for the fixes of the known losses.
-Commit 96cfafa has it alone, and its parent has all the changes. Both are in the history but not in the tree. On the 6 vCPUs, all changes together also lowered a proxy's
+The position of a proxy mattered more than its build, and the mean difference in CPU time is below 1%. The held replies and a rule against false saturation entered the product [later](batching-by-load.md).
+Commit 96cfafa has the shared `Consensus` alone, and its parent has all the changes. Both are in the history but not in the tree. On the 6 vCPUs, all changes together also lowered a proxy's
 CPU-µs with one client (556 and 555 to 536 and 499) and at 2,000 operations/s (539 and 499 to 496 and 473). That was not repeated on an idle machine.
 
 A large gain needs fewer messages or no probe, since no single cost of the proxy's own code is large.

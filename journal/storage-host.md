@@ -17,6 +17,9 @@ and GET p99 was 200 ms at the peak. Empty processes with the same messages were 
 The channel is part of the call id, so frames keep their size. It names one boot, so a late frame never reaches the next one.
 Each disk at first kept its own control client, admin port and outbound connections, which left nothing to share on a failure. [The control client](#one-control-connection) is now shared in part.
 
+Since 4a831946 the disks share their outbound connections too. With 4 hosts of 10 disks, after one host's restart, a host had 41 sockets instead of 113. A client per boot on shared
+connections was not built: only the last steps of a boot's operations can outlast it, and to their servers those are late messages.
+
 The disks share the goroutine that reads a connection, so no handler may wait for a disk. A queue per disk would enforce that, at a
 wake-up per message. `TestStalledDiskNeverBlocksTheConnection` checks it instead, for everything but reads, which rely on `RWF_NOWAIT`.
 

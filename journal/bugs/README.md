@@ -123,6 +123,7 @@ Older files use [older terms](../README.md).
 
 ## Overload and slow links
 
+- [Two signals of congestion slowed changes without a congestion](overload-signals-outlast-their-cause.md)
 - [Requests kept their turns after their clients had left](departed-clients-keep-their-turns.md)
 - [Rate limits kept refusing a load that fit](flood-limit-traps-main-bucket.md)
 - [A full proxy left new connections waiting](full-proxy-leaves-connections-waiting.md)
