@@ -117,11 +117,8 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [The storage server at the peak of `atlas`](server-peak.md): the same with 3 million keys.
 - [Where a storage server's time goes with reservations](server-profile.md): a flat profile, and the plan for a flat cache.
 - [Batching in the RPC transport](rpc-batching.md): how messages share a system call.
-<<<<<<< HEAD
 - [A small ring of decoded states](state-cache.md): how changed states are kept without heap objects, and what a message still costs.
-=======
 - [Batching by the load of the processors](batching-by-load.md): why the proxy has no shards, and what sets the interval between writes.
->>>>>>> 34158af1 (journal wip)
 - [The commit interval, the monitor thread and the lane for changes](commit-interval.md): which waits and wake-ups of a server are worth their cost.
 - [The cost of a message, and busy hosts](message-cost.md): why one connection to a host was not enough.
 - [One process per host](storage-host.md): why the servers of a machine share their connections.
