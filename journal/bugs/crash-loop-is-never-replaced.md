@@ -8,6 +8,9 @@
 
 A balance of downtime that drains while the server works would also catch a server that votes between its crashes. It was not built: such a server still serves, and the balance would delay the return of every dead server or need a second rule for that.
 
-**Cost.** A server that fails again during a catch-up of over 15 minutes is replaced at once.
+The first fix counted the whole outage at every failure. A tester (a model) found that one missed probe or one restart during a catch-up of over 15 minutes then rebuilt the whole disk elsewhere,
+and removed a draining server for good. The whole outage now counts only from the third failure.
 
-**Test.** `TestOutageLastsUntilTheServerHasCaughtUp`.
+**Cost.** A server that fails twice more during a catch-up of over 15 minutes is replaced at once.
+
+**Test.** `TestOutageLastsUntilTheServerHasCaughtUp` and `TestOneShortFailureDuringALongCatchUpReplacesNoServer`.

@@ -27,8 +27,25 @@ type Liveness struct {
 // between its crashes, and never votes.
 type outage struct {
 	startTime time.Duration
-	// isDown is the result of the latest probe. Only such a probe can end the timeout, so a long catch-up does not.
+	// isDown is the result of the latest probe.
 	isDown bool
+	// failureCount counts the changes of isDown to true, the latest of which was at failureTime.
+	failureCount int
+	failureTime  time.Duration
+}
+
+// crashLoopFailureCount exceeds the failures of a server that restarts once, or misses one probe, during a long catch-up.
+const crashLoopFailureCount = 3
+
+// getDowntime returns the time that counts toward the timeout. It is 0 while the server responds.
+func (o outage) getDowntime(now time.Duration) time.Duration {
+	switch {
+	case !o.isDown:
+		return 0
+	case o.failureCount >= crashLoopFailureCount:
+		return now - o.startTime
+	}
+	return now - o.failureTime
 }
 
 // Observe records one round of probes of the nodes of m, which ended at now on a monotonic clock.
@@ -41,7 +58,7 @@ func (l *Liveness) Observe(m *placement.Map, getCondition func(protocol.NodeID) 
 		holderCount += holdsSlots
 		condition := getCondition(node.ID)
 		isDown := !condition.IsWorking()
-		previous, hadOutage := l.outages[node.ID]
+		current, hadOutage := l.outages[node.ID]
 		mayLackVotes := condition == ConditionCatchingUp || condition == ConditionUnknown
 		if !isDown && !(hadOutage && mayLackVotes) {
 			continue
@@ -50,11 +67,14 @@ func (l *Liveness) Observe(m *placement.Map, getCondition func(protocol.NodeID) 
 			downHolderCount += holdsSlots
 		}
 		// Time spent in a large outage or in maintenance does not count, or the last servers to return would be replaced.
-		if hadOutage && !l.isSuspended && !node.IsInMaintenance() {
-			outages[node.ID] = outage{previous.startTime, isDown}
-		} else {
-			outages[node.ID] = outage{now, isDown}
+		if !hadOutage || l.isSuspended || node.IsInMaintenance() {
+			current = outage{startTime: now}
 		}
+		if isDown && !current.isDown {
+			current.failureCount, current.failureTime = current.failureCount+1, now
+		}
+		current.isDown = isDown
+		outages[node.ID] = current
 	}
 	*l = Liveness{now, len(m.Nodes), outages, downHolderCount > getMaxDownCount(holderCount)}
 }
@@ -75,7 +95,7 @@ func (l *Liveness) UpdateNodeStates(m *placement.Map, timeout time.Duration) (do
 		node := &m.Nodes[index]
 		down[node.ID] = l.IsDown(node.ID)
 		current, hasOutage := l.outages[node.ID]
-		isExpired := current.isDown && !l.isSuspended && !node.IsInMaintenance() && timeout > 0 && l.observedAt-current.startTime >= timeout
+		isExpired := !l.isSuspended && !node.IsInMaintenance() && timeout > 0 && current.getDowntime(l.observedAt) >= timeout
 		switch {
 		case isExpired && node.State == placement.StateActive:
 			node.State = placement.StateDead

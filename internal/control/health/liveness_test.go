@@ -31,6 +31,15 @@ func withFirstNodesDown(downCount int) func(protocol.NodeID) Condition {
 	}
 }
 
+func withFirstNodeIn(condition Condition) func(protocol.NodeID) Condition {
+	return func(id protocol.NodeID) Condition {
+		if id == 1 {
+			return condition
+		}
+		return ConditionUp
+	}
+}
+
 func TestOutageLastsUntilTheServerHasCaughtUp(t *testing.T) {
 	m := buildTestMap(t, 100)
 	var l Liveness
@@ -43,12 +52,7 @@ func TestOutageLastsUntilTheServerHasCaughtUp(t *testing.T) {
 		{14, ConditionUnknown, placement.StateActive}, {60, ConditionCatchingUp, placement.StateActive}, {61, ConditionDown, placement.StateDead},
 		{62, ConditionCatchingUp, placement.StateDead}, {63, ConditionRebuilding, placement.StateActive}, {64, ConditionDown, placement.StateActive},
 	} {
-		l.Observe(m, func(id protocol.NodeID) Condition {
-			if id == 1 {
-				return step.condition
-			}
-			return ConditionUp
-		}, step.minute*time.Minute)
+		l.Observe(m, withFirstNodeIn(step.condition), step.minute*time.Minute)
 		require.Equal(t, step.condition == ConditionDown, l.UpdateNodeStates(m, 15*time.Minute)[1])
 		require.Equal(t, step.expectedState, m.GetNode(1).State, "minute=%d", step.minute)
 	}
@@ -94,5 +98,19 @@ func TestTimeoutStartsAgainAfterMaintenance(t *testing.T) {
 		m.ExpireMaintenance(start.Add(now))
 		require.Equal(t, now >= 75*time.Minute, m.GetNode(1).State == placement.StateDead, now)
 		require.Equal(t, now >= 15*time.Minute, m.GetNode(2).State == placement.StateDead, now)
+	}
+}
+
+func TestOneShortFailureDuringALongCatchUpReplacesNoServer(t *testing.T) {
+	m := buildTestMap(t, 100)
+	var l Liveness
+	for minute := range time.Duration(90) {
+		condition := ConditionCatchingUp
+		if minute == 0 || minute >= 60 {
+			condition = ConditionDown
+		}
+		l.Observe(m, withFirstNodeIn(condition), minute*time.Minute)
+		l.UpdateNodeStates(m, 15*time.Minute)
+		require.Equal(t, minute >= 75, m.GetNode(1).State == placement.StateDead, "minute=%d", minute)
 	}
 }
