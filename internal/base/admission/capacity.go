@@ -9,6 +9,9 @@ const (
 	saturatedCapacity, minCapacity = 1024, WriteCost
 	// floodFactor is the factor of the floods' target. Batches and commits cause minFloodTarget well below the capacity.
 	floodFactor, minFloodTarget = 1.5, 2 * time.Millisecond
+	// All proxies see the same latency, so equal targets would leave any division of the cluster among them stable. The target
+	// therefore falls by fairnessSlope between floods that get none of their demand and those that get all of it.
+	fairnessSlope = 0.15
 	// Beside viewers, the capacity returns from a pause in resumeStepCount adjustments, because operations that start together delay them.
 	resumeStepCount = 12
 	// For slowStartDuration after a flood has begun, slowStartStep multiplies the capacity at each measurement far below the target.
@@ -24,7 +27,8 @@ func (c *controller) chooseFloodTarget() time.Duration {
 	case c.load.viewerRate == 0 || c.isInTrial():
 		return c.getSaturatedLatency()
 	}
-	return max(c.computeTarget(floodFactor, c.load.floodRate), minFloodTarget)
+	target, servedShare := max(c.computeTarget(floodFactor, c.load.floodRate), minFloodTarget), min(c.load.floodRate/c.load.floodDemand, 1)
+	return time.Duration(float64(target) * (1 + fairnessSlope*(0.5-servedShare)))
 }
 
 func (c *controller) adjustCapacity(elapsed time.Duration) {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,6 +45,9 @@ type controller struct {
 type loadSummary struct {
 	servedRate   float64
 	pendingCount int64
+	// readRate counts the reads that arrive in a second, and pendingReadCount those that wait or run.
+	readRate         float64
+	pendingReadCount int64
 	// viewerRate covers the unlimited reads, or is 0 if they have fewer than minViewerRate viewers. steadyViewerRate omits surges.
 	viewerRate, steadyViewerRate           float64
 	floodCount                             int
@@ -111,6 +113,10 @@ func (c *controller) summarizeFlows(elapsed time.Duration) {
 		if f.pacer == nil {
 			load.pendingCount += f.totals.getPending()
 		}
+		if f.isRead() {
+			load.readRate += f.operationRate
+			load.pendingReadCount += f.totals.getPending()
+		}
 		if f.isFlood.Load() {
 			load.floodCount++
 			load.floodRate += f.servedRate
@@ -160,17 +166,36 @@ func (c *controller) adjustSampling() {
 	}
 }
 
-// measureLatency sets latency to 0 once there have been no reads for a second.
+// hasFrequentReads reports whether a pause would get its measurements soon. With fewer reads it would leave the cluster idle.
+func (c *controller) hasFrequentReads() bool {
+	return c.load.readRate >= minViewerRate || c.load.pendingReadCount > drainedCount
+}
+
+// measureLatency sets latency to 0 once there have been no reads for a second. Rare reads only teach the base.
 func (c *controller) measureLatency() {
 	if median, isValid := c.limiter.sampler.takeMedian(); isValid {
 		c.latency, c.measurementTime = max(median, 1), c.now
-		c.baseLatency = cmp.Or(c.baseLatency, c.latency)
+		c.setInitialBaseLatency()
 		c.saturatedCount++
 	} else if c.now.Sub(c.measurementTime) > time.Second+2*c.latency {
 		c.latency = 0
 	}
+	if !c.hasFrequentReads() && (c.load.floodCount > 0 || c.load.pendingCount > saturatedCapacity) {
+		c.latency = 0
+	}
 	if c.latency <= c.getSaturatedLatency() {
 		c.saturatedCount = 0
+	}
+}
+
+// setInitialBaseLatency does not take the queue of a flood that precedes every read for the base. A pause corrects a base that is too low.
+func (c *controller) setInitialBaseLatency() {
+	switch {
+	case c.baseLatency != 0:
+	case c.load.pendingCount > saturatedCapacity:
+		c.baseLatency = min(c.latency, minFloodTarget)
+	default:
+		c.baseLatency = c.latency
 	}
 }
 

@@ -35,9 +35,9 @@ type flowState struct {
 
 	// Only the controller uses the other fields. change is the difference between totals and its previous value.
 	totals, change flowTotals
-	// Rates are costs per second, except for viewerRate, which counts reads. arrivalRate includes refusals.
+	// Rates are costs per second, except for operationRate and viewerRate, which count arrivals and the reads of viewers. arrivalRate includes refusals.
 	// peakRate is the highest recent arrivalRate. That falls to servedRate once all connections of the clients wait.
-	arrivalRate, peakRate, servedRate, usualRate, viewerRate float64
+	arrivalRate, peakRate, servedRate, usualRate, operationRate, viewerRate float64
 	// lastExcessTime is when a flood last needed its limit.
 	lastExcessTime time.Time
 }
@@ -94,6 +94,7 @@ func (f *flowState) updateRates(elapsed time.Duration, isHeldBack bool) {
 	moveAverage(&f.arrivalRate, float64(f.change.arrived*f.request.Cost+f.change.addedCost)/elapsed.Seconds(), elapsed, rateWindow)
 	updatePeak(&f.peakRate, f.arrivalRate, elapsed, usualWindow)
 	moveAverage(&f.servedRate, servedRate, elapsed, rateWindow)
+	moveAverage(&f.operationRate, float64(f.change.arrived)/elapsed.Seconds(), elapsed, viewerWindow)
 	moveAverage(&f.viewerRate, float64(f.change.viewed)/elapsed.Seconds(), elapsed, viewerWindow)
 	if isHeldBack {
 		moveAverage(&f.usualRate, 0, elapsed, usualDecayWindow)

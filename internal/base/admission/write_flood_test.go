@@ -154,3 +154,18 @@ func TestWritesThatFitAreNotRefusedAfterAStall(t *testing.T) {
 		})
 	}
 }
+
+func TestProxiesConvergeToEqualSharesOfAFlood(t *testing.T) {
+	t.Parallel()
+	runModel(t, newWriteModel(2), func(t *testing.T, c *modelCluster) {
+		c.startViewers(mainTenant, 5000)
+		c.startOpenLoop(newWriters(), 12_000)
+		time.Sleep(2500 * time.Millisecond)
+		first, second := c.limiters[0], c.limiters[1]
+		first.mutex.Lock()
+		first.controller.capacity /= 2
+		first.mutex.Unlock()
+		time.Sleep(11 * time.Second)
+		assert.InEpsilon(t, second.GetCapacity(), first.GetCapacity(), 0.15)
+	})
+}
