@@ -53,8 +53,33 @@ Each row is **one** run of 6 s of an experimental build, and no viewer was refus
 | 20,000 PUTs | Never limited | 19,700 | 2.8 | 6 to 9 |
 
 The last row is the floor. **Writes at about three quarters of the capacity nearly triple the p99 without any limit or refusal,** so no admission rule can both double it at most and keep 80% of the writes on this machine.
-The target is therefore never below 2 ms, which keeps the writes. The first two seconds of these runs had a p99 of 20 to 180 ms: when the refusals began, the generator sent its backlog at once, and a reserve of quick refusals
+The target is therefore never below 2 ms, as a compromise. The first two seconds of these runs had a p99 of 20 to 180 ms: when the refusals began, the generator sent its backlog at once, and a reserve of quick refusals
 let that take the processors. Beside viewers, refusals now have no reserve.
+
+## Result
+
+The same kind of machine ran the same commit without and with this design (1787de43). Each cell is **one** run of 4 to 8 s, because there was no time for repetitions. These runs skipped the check of the history, except
+for the closed loops. No viewer was refused.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 20,000 GETs/s alone | GET p99, ms | 2.9 | 2.4 |
+| Beside 70,000 offered PUTs/s | GET p99, ms, and that of each second after the first | 73; 18 to 50 | 14; 7 to 9 |
+| | PUTs a second | 34,000 | 21,800 |
+| Beside 120,000 offered tag updates/s | GET p99, ms, and that of each second after the first | 41; 17 to 31 | 11; 5 to 7 |
+| | Updates a second | 42,700 | 23,100 |
+| `tiles` at 50,000/s alone | GET p99, ms | 4.8 | 4.6 |
+| Beside 3 GB/s of 2 MB GETs | GET p99, ms | 7.2 | 5.6 |
+| Beside 3 GB/s of 64 MiB GETs | GET p99, ms, and the GB/s served | 12.5; 3.0 | 6.6; 1.9 |
+| Beside 0.5 GB/s of 2 MB PUTs | GET p99, ms | 6.6 | 6.1 |
+| `tiles` with 1,024 clients, then 2,048 | Operations a second | 70,600 on a disturbed host; 77,000 | 92,200; 56,600 |
+
+A 503 took 1 ms at the median, and 15 to 92 ms at the p99. **Both goals for floods are missed:** the viewers' p99 is two to four times its usual value instead of at most two, and the writers keep 54 to 64% of what a saturated
+cluster gave them instead of 80%. `minFloodTarget` trades one for the other. The first second still has a p99 above 40 ms, while 4,096 connections open and over 1,000 writes start before the flood is detected.
+
+The run with 2,048 clients had a write p99 of 281 ms. A trace showed that no flow became a flood in it, and its cause is unknown.
+
+From 75% of the limit, a tripled load recovered in 3 s on `disks`, and in 4 s on `links` and `handshakes`, in one sweep each on 4 cores of a busy machine. The `cpu` sweep was not run.
 
 ## Not replaced
 
