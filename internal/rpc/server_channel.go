@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/invariants"
 )
 
 // serverChannel is the part of a connection that leads to one Server.
@@ -88,6 +90,12 @@ func (c *serverChannel) handleBatch(replies *ReplyBatch) (isOpen bool) {
 		c.batchHandler.HandleBatch(requests, replies)
 	} else {
 		c.handler.Handle(requests[0].Call, requests[0].Payload)
+	}
+	if invariants.Enabled {
+		// A handler that has retained a part of a payload then fails at once, and not only when the read buffer is reused.
+		for _, request := range requests {
+			buffer.FillWithPoison(request.Payload)
+		}
 	}
 	return true
 }

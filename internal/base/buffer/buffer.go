@@ -52,7 +52,7 @@ func Get(size int) []byte {
 func Put(data []byte) {
 	if cap(data) >= MinSize && cap(data) <= MaxSize {
 		if invariants.Enabled {
-			fillWithPoison(data[:cap(data)])
+			FillWithPoison(data[:cap(data)])
 		}
 		pools[getFloorClass(cap(data))].Put(unsafe.SliceData(data))
 	}

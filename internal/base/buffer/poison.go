@@ -4,7 +4,10 @@ package buffer
 // a comparison or the race detector.
 const poisonByte = 0xDB
 
-func fillWithPoison(data []byte) {
+func FillWithPoison(data []byte) {
+	if len(data) == 0 {
+		return
+	}
 	data[0] = poisonByte
 	for length := 1; length < len(data); length *= 2 {
 		copy(data[length:], data[:length])
