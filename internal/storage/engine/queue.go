@@ -19,7 +19,7 @@ const (
 	operationOverheadBytes = 1 << 10
 	// eagerQueueBytes starts a group without waiting, because waiting would save no fsync.
 	eagerQueueBytes = 1 << 20
-	// A fragment or a piece above maxTileRecordBytes, which exceeds a whole copy, belongs to a bulk upload.
+	// A fragment or a piece above maxTileRecordBytes, which exceeds protocol.MaxShortCopySize, belongs to a bulk upload.
 	maxTileRecordBytes = 160 << 10
 	// maxPrefetchedRecordBytes leaves the rest of a larger record to the hardware prefetcher.
 	maxPrefetchedRecordBytes = 768
