@@ -16,6 +16,8 @@ func readDisksFile(path string) ([]clusterfile.Disk, error) {
 		for _, directory := range []*string{&disk.Directory, &disk.FlashDirectory} {
 			if *directory != "" && !filepath.IsAbs(*directory) {
 				*directory = filepath.Join(filepath.Dir(path), *directory)
+			} else if *directory != "" {
+				*directory = filepath.Clean(*directory)
 			}
 		}
 		type field struct{ name, kind, value string }

@@ -74,6 +74,7 @@ func TestReadDisksFile(t *testing.T) {
 		"":                "has 0 disks",
 		`{"name": "a"}`:   "directory is missing",
 		disk + "," + disk: `disk 2 of 2: name "a" is used twice`,
+		`{"name": "a", "directory": "/a", "flash_directory": "/a/", "address": "h:1", "admin_address": "h:2"}`: `flash_directory "/a" is used twice`,
 	} {
 		require.NoError(t, os.WriteFile(path, []byte("["+content+"]"), 0o600))
 		_, err := readDisksFile(path)
