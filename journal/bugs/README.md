@@ -49,6 +49,7 @@ Older files use [older terms](../README.md).
 ## Multipart uploads
 
 - [One slow server paced every UploadPart](slow-server-paces-parts.md)
+- [Waiting uploads kept buffers that the budget no longer counted](waiting-uploads-retain-their-pieces.md)
 - [An Abort deleted the parts of an object that lacked fragments](abort-deletes-parts-of-damaged-object.md)
 - [A completion succeeded although its object had lost its fragments](completion-acknowledged-without-fragments.md)
 - [A conditional Complete succeeded without replacing the version that it named](conditional-completion-succeeds-without-a-write.md)

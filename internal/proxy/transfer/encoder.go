@@ -295,7 +295,9 @@ func (e *Encoder) releaseMemory() {
 	}
 }
 
+// releaseRuns also drops the current piece, because the budget no longer counts the buffers that it would keep from the collector.
 func (e *Encoder) releaseRuns() {
+	e.fragments = erasure.Chunks{}
 	if e.inlineMemory != nil {
 		buffer.Put(e.inlineMemory)
 		e.inlineMemory, e.inline = nil, nil

@@ -51,7 +51,7 @@ type pipeline struct {
 
 // newPipeline returns a pipeline without placements to the servers of run, which has returned route.
 func (e *Encoder) newPipeline(cluster *coordinator.Cluster, run *coordinator.Run, route *quorum.Route, version protocol.VersionID, client protocol.Client) *pipeline {
-	return &pipeline{
+	p := &pipeline{
 		nodes: [protocol.SlotCount]*coordinator.Node(run.Nodes[:]), started: time.Now(), wake: make(chan struct{}, 1),
 		cluster: cluster, client: client, route: *route, keepAliveInterval: e.account.budget.PieceKeepAlive,
 		request: protocol.Request{
@@ -59,6 +59,9 @@ func (e *Encoder) newPipeline(cluster *coordinator.Cluster, run *coordinator.Run
 			Fragment: protocol.Upload{Version: version},
 		},
 	}
+	// The Sender is run, whose last request refers to a buffer of the first piece.
+	p.route.Sender = nil
+	return p
 }
 
 // LandLeadingPieces lands every piece but the last, starting with the current one, and leaves the
@@ -184,6 +187,8 @@ func (p *pipeline) sendPiece(encoder *Encoder, placements *quorum.Placements, pe
 			}
 		}
 	}
+	// An upload that waits must refer to no buffer that it has released.
+	p.request.Fragment.Data = nil
 }
 
 // Receive implements rpc.Receiver.
