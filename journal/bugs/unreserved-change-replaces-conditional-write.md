@@ -22,4 +22,6 @@ The leader therefore holds a cluster that it has raised to version 3 until each 
 
 **Wrong clocks.** Both rules rely on the clocks, as all ordering of failed changes did at version 2. A failed change with a timestamp in the future was not fenced, and also replaced an unconditional write. During the wait for repair, a change therefore needs a reply from all 14 slots, and counts every reported state as reserved. The rule sits where each change takes its time from the servers, so it covers all kinds. A server that is down then blocks the changes of its partitions until it is started or replaced, which is much shorter than its rebuild. Refusing all writes would also have kept the operator from overwriting an unreadable object, which holds the upgrade.
 
-**Tests.** `TestVersion4FollowsTheRepairOfVersion2` and those in `sim/unreserved_test.go`.
+**Old directories.** A tester (a model) found that members which started on directories from before the rise lacked the setting, so the wait ended early. The upload of a map of version 3 to such a control plane now sets it.
+
+**Tests.** `TestVersion4FollowsTheRepairOfVersion2`, `TestOldDirectoryOfAMemberDoesNotEndTheWaitForRepair` and those in `sim/unreserved_test.go`.

@@ -159,12 +159,15 @@ func (d DB) restartReplay(ctx context.Context, sequence int64) ([]clientv3.Op, e
 	return append(operations, clientv3.OpDelete(control.LogSequenceKey), clientv3.OpDelete(control.ReservationKey), clientv3.OpDelete(control.InitialNodeCountKey), control.TouchCatalog()), err
 }
 
-// PauseMembership returns the operation that sets Settings.MembershipPaused.
-func (d DB) PauseMembership(ctx context.Context) (clientv3.Op, error) {
+// PauseMembership returns the operation that sets Settings.MembershipPaused. It includes updates, because a transaction writes a key only once.
+func (d DB) PauseMembership(ctx context.Context, updates ...func(*control.Settings)) (clientv3.Op, error) {
 	settings, err := d.ReadSettings(ctx)
 	if err != nil {
 		return clientv3.Op{}, err
 	}
 	settings.MembershipPaused = true
+	for _, update := range updates {
+		update(settings)
+	}
 	return clientv3.OpPut(control.SettingsKey, control.EncodeJSON(settings)), nil
 }

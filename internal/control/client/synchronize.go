@@ -115,6 +115,9 @@ func (c *Client) LoadState() (int64, error) {
 	if next.RequiredVersion < format.Version4 && next.ClusterMap.ClusterVersion >= format.Version4 {
 		return 0, errStateChanged // The catalog in next precedes the upload of the map: see DistrustStoredCatalog.
 	}
+	if next.ClusterMap.ClusterVersion == format.Version3 && next.ClusterMap.Version != identity.Version {
+		return 0, errStateChanged // The settings in next precede the map, whose upload may have set AwaitsUpgradeRepair.
+	}
 	local := cmp.Or(previous, control.NewState())
 	if previous != nil && previous.ClusterMap.IsExcludedBy(next.ClusterMap) {
 		local = previous.Clone()
@@ -174,7 +177,11 @@ func (c *Client) ReconcileMap(remote control.MapIdentity) (*placement.Map, error
 		if newest.Version == local.Version && !newest.HasSameContent(local) {
 			newest.Version++
 		}
-		pause, err := c.PauseMembership(c.Lifetime)
+		pause, err := c.PauseMembership(c.Lifetime, func(settings *control.Settings) {
+			// A control plane from before the rise to version 3 cannot know whether the repair after it has ended.
+			hasMissedRise := stored.ClusterVersion < format.Version3 && newest.ClusterVersion == format.Version3
+			settings.AwaitsUpgradeRepair = settings.AwaitsUpgradeRepair || hasMissedRise
+		})
 		operations := append(control.PutMap(newest, newest), pause)
 		if err != nil || !stored.IsExcludedBy(newest) {
 			return operations, err

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/control/client"
 	"ecstore/internal/control/health"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/protocol"
@@ -76,6 +77,27 @@ func TestVersion4FollowsTheRepairOfVersion2(t *testing.T) {
 			waitUntil(t, "cluster_version=4", func() bool { return c.getUpgradeStatus().ClusterVersion == format.Version4 })
 		})
 	}
+}
+
+func TestOldDirectoryOfAMemberDoesNotEndTheWaitForRepair(t *testing.T) {
+	t.Parallel()
+	c, ctx := startClusterAtVersion(t, format.Version2), t.Context()
+	rollBack := c.copyMemberDirectory()
+	u := upgrader{DB: c.DB}
+	require.NoError(t, u.setAwaitsRepair(ctx, true))
+	require.NoError(t, u.raiseClusterVersion(ctx, format.Version3))
+	process := &client.Client{DB: c.DB, Lifetime: ctx, Options: client.Options{Directory: t.TempDir()}}
+	loadState := func() bool {
+		_, err := process.LoadState()
+		return err == nil
+	}
+	waitUntil(t, "the first load", loadState)
+
+	rollBack()
+	waitUntil(t, "the upload", loadState)
+	require.Equal(t, format.Version3, c.getUpgradeStatus().ClusterVersion)
+	require.True(t, c.getUpgradeStatus().AwaitsRepair)
+	require.True(t, process.MayHaveUnreservedChanges())
 }
 
 func TestUpgradeFromVersion3AwaitsNoRepair(t *testing.T) {
