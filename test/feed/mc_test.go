@@ -68,4 +68,10 @@ func testMirrorWithMC(h *harness) {
 	waitForFile("1/a b+c.png", "render 3")
 	h.deleteObject("1/a b+c.png")
 	waitForFile("1/a b+c.png", "")
+	// mc would decode this key to that of the first tile.
+	h.putObject("0%2F0.png", "render 4")
+	waitForFile("0%2F0.png", "render 4")
+	h.deleteObject("0%2F0.png")
+	waitForFile("0%2F0.png", "")
+	waitForFile("0/0.png", "render 2")
 }

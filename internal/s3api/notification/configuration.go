@@ -45,9 +45,14 @@ type Rule struct {
 type keyFilter struct {
 	XMLName xml.Name `xml:"Filter"`
 	S3Key   struct {
-		FilterRule  []struct{ Name, Value string }
+		FilterRule  []filterRule
 		Unsupported []xml.Name `xml:",any"`
 	}
+	Unsupported []xml.Name `xml:",any"`
+}
+
+type filterRule struct {
+	Name, Value string
 	Unsupported []xml.Name `xml:",any"`
 }
 
@@ -133,15 +138,18 @@ func (r *Rule) compile() error {
 
 func (r *Rule) compileKeyFilter() error {
 	unset := map[string]*string{"prefix": &r.filter.Prefix, "suffix": &r.filter.Suffix}
-	for _, filterRule := range r.KeyFilter.S3Key.FilterRule {
-		name := strings.ToLower(filterRule.Name)
+	for _, rule := range r.KeyFilter.S3Key.FilterRule {
+		if err := rejectElements(rule.Unsupported); err != nil {
+			return err
+		}
+		name := strings.ToLower(rule.Name)
 		if unset[name] == nil {
-			return s3err.InvalidArgument.Errorf("FilterRule %.64q is repeated, or is neither prefix nor suffix", filterRule.Name)
+			return s3err.InvalidArgument.Errorf("FilterRule %.64q is repeated, or is neither prefix nor suffix", rule.Name)
 		}
-		if len(filterRule.Value) > maxFilterLength {
-			return s3err.InvalidArgument.Errorf("the value of FilterRule %q exceeds %d bytes", filterRule.Name, maxFilterLength)
+		if len(rule.Value) > maxFilterLength {
+			return s3err.InvalidArgument.Errorf("the value of FilterRule %q exceeds %d bytes", rule.Name, maxFilterLength)
 		}
-		*unset[name] = filterRule.Value
+		*unset[name] = rule.Value
 		delete(unset, name)
 	}
 	return nil

@@ -59,9 +59,10 @@ func TestRulesSelectEventsAfterARoundTrip(t *testing.T) {
 func TestUnsupportedDocumentsAreRefusedWithTheirCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"<LifecycleConfiguration/>": "MalformedXML",
-		"<NotificationConfiguration><TopicConfiguration/></NotificationConfiguration>": `"TopicConfiguration" is not supported`,
-		formatDocument("<Queue>arn:aws:sqs:us-east-1:1:cdn</Queue>" + created):         "is not arn:ecstore:sqs:::NAME",
-		formatDocument("<Queue>arn:ecstore:sqs:::a/b</Queue>" + created):               "is not arn:ecstore:sqs:::NAME",
+		"<NotificationConfiguration><TopicConfiguration/></NotificationConfiguration>":                      `"TopicConfiguration" is not supported`,
+		formatDocument("<Queue>arn:aws:sqs:us-east-1:1:cdn</Queue>" + created):                              "is not arn:ecstore:sqs:::NAME",
+		formatDocument("<Queue>arn:ecstore:sqs:::a/b</Queue>" + created):                                    "is not arn:ecstore:sqs:::NAME",
+		formatDocument(queue + created + strings.ReplaceAll(formatFilter("prefix", "a"), "Value", "value")): `"value" is not expected`,
 		formatDocument(queue): "has no Event",
 		formatDocument(queue + "<Event>s3:ObjectCreated:Copy</Event>"):               `"s3:ObjectCreated:Copy" is not supported`,
 		formatDocument(queue + created + formatFilter("prefix", "a", "Prefix", "b")): "is repeated",

@@ -53,9 +53,12 @@ func NewRecord(region, bucketName string, event *feedapi.Event) Record {
 func NewWatchRecord(region, bucketName string, event *feedapi.Event) Record {
 	record := NewRecord(region, bucketName, event)
 	record.EventName, record.S3.Object.Key = eventPrefix+record.EventName, event.Key
-	// mc decodes a key in which it finds an encoded slash.
-	if strings.Contains(event.Key, "%2F") && strings.Contains(event.Key, "/") {
+	// mc decodes a key only if it finds an encoded slash, and would then take a%2Fb for a/b. It ignores a leading slash.
+	if strings.Contains(event.Key, "%2F") {
 		record.S3.Object.Key = url.QueryEscape(event.Key)
+		if !strings.Contains(event.Key, "/") {
+			record.S3.Object.Key = "%2F" + record.S3.Object.Key
+		}
 	}
 	return record
 }
