@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"ecstore/internal/base/codec"
 	"ecstore/internal/object"
@@ -27,6 +28,8 @@ type checkpoint struct {
 	// exists is false for a shard that has no record. version is that of the record.
 	exists  bool
 	version [16]byte
+	// storedTime is the servers' time of the write.
+	storedTime time.Time
 	// owner is in the attributes of the record, where a condition can check it. It is empty after a handover.
 	owner string
 	// catalogSequence is that of the catalog which logs reflects. A proxy with an older one would skip the changes of a new feed.
@@ -96,7 +99,7 @@ func (c *checkpoint) encode(getAssignment func(protocol.PartitionID) *protocol.A
 func decodeCheckpoint(data []byte, info *object.Info, partitionCount int) (*checkpoint, error) {
 	r := wire.NewReader(data)
 	checkFormat(&r.Reader)
-	c := &checkpoint{exists: true, version: info.Version, owner: info.Attributes, catalogSequence: r.ReadSize(), watermarkNanos: r.ReadUint64()}
+	c := &checkpoint{exists: true, version: info.Version, storedTime: parseStoredTime(info), owner: info.Attributes, catalogSequence: r.ReadSize(), watermarkNanos: r.ReadUint64()}
 	for range r.ReadCount("log_count", math.MaxInt32) {
 		c.logs = append(c.logs, logBounds{r.ReadString(maxFeedIDLength), r.ReadUvarint(), r.ReadUvarint(), r.ReadUvarint()})
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sort"
+	"sync"
 	"time"
 
 	"ecstore/internal/object"
@@ -59,14 +61,39 @@ func (s *Service) OpenCursor(feedID, text string) (*Cursor, error) {
 	if err != nil {
 		return nil, err
 	}
+	if text == feedapi.CursorOldest {
+		return s.openOldestCursor(feedID, &ends)
+	}
 	cursor := &Cursor{feedID: feedID}
 	for shard, end := range ends {
-		cursor.next[shard] = end.first
-		if text == feedapi.CursorNow {
-			cursor.next[shard] = end.next
-			cursor.raiseWatermark(shard, end.watermarkNanos)
-		}
+		cursor.next[shard] = end.next
+		cursor.raiseWatermark(shard, end.watermarkNanos)
 	}
+	return cursor, nil
+}
+
+// openOldestCursor skips the segments that are older than the retention, so that the cursor is valid for at least trimDelay. It
+// does not skip a segment whose age is unknown.
+func (s *Service) openOldestCursor(feedID string, ends *[ShardCount]logEnd) (*Cursor, error) {
+	now, err := s.Store.ReadClock(object.FormatFeedPrefix(feedID))
+	if err != nil {
+		return nil, fmt.Errorf("read the servers' clocks: %w", err)
+	}
+	cursor, retention := &Cursor{feedID: feedID}, s.feeds.Load().getRetention(feedID)
+	var searches sync.WaitGroup
+	for shard, end := range ends {
+		isRetained := func(offset int) bool {
+			head, exists, err := s.readSegmentHead(segmentID{feedID, shard, end.first + uint64(offset)})
+			return err != nil || exists && now.Sub(head.stored) < retention
+		}
+		searches.Go(func() {
+			cursor.next[shard] = end.first
+			if end.first < end.next && !isRetained(0) {
+				cursor.next[shard] += uint64(sort.Search(int(end.next-end.first), isRetained))
+			}
+		})
+	}
+	searches.Wait()
 	return cursor, nil
 }
 
@@ -88,10 +115,10 @@ func (s *Service) WaitForSegments(cursor *Cursor, timeout time.Duration) {
 	}
 }
 
-// ReadEvents calls visit with the events of one page, which it must not retain, and advances cursor. A shard that
-// cannot be read fails the call only if no other has a segment, and meanwhile stops the watermark. After an error, the caller must
-// discard the events and the cursor.
-func (s *Service) ReadEvents(cursor *Cursor, visit func(*feedapi.Event)) (hasMore bool, _ error) {
+// ReadEvents calls visit with the events of one page whose keys start with prefix, and advances cursor. visit must not retain
+// them. A shard that cannot be read fails the call only if no other has a segment, and meanwhile stops the watermark. After an
+// error, the caller must discard the events and the cursor.
+func (s *Service) ReadEvents(cursor *Cursor, prefix string, visit func(*feedapi.Event)) (hasMore bool, _ error) {
 	ends, err := s.waitForFirstPoll(cursor.feedID)
 	if err != nil {
 		return false, err
@@ -118,7 +145,7 @@ func (s *Service) ReadEvents(cursor *Cursor, visit func(*feedapi.Event)) (hasMor
 			readError, ends[shard] = fmt.Errorf("read segment %d of shard %d: %w", id.number, shard, err), logEnd{}
 			continue
 		}
-		if err := decodeSegment(data, visit); err != nil {
+		if err := decodeSegment(data, prefix, visit); err != nil {
 			return false, fmt.Errorf("segment %d of shard %d: %w", id.number, shard, err)
 		}
 		cursor.next[shard]++

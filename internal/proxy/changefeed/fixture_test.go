@@ -29,6 +29,8 @@ const partitionCount = 2 * ShardCount
 // log and its owners, and the simulator covers the rules of package feed.
 type fakeServers struct {
 	started time.Time
+	// clockOffset is the error of the proxies' wall clock in nanoseconds.
+	clockOffset atomic.Int64
 
 	mutex     sync.Mutex
 	changes   []feed.Entry
@@ -38,11 +40,14 @@ type fakeServers struct {
 }
 
 func (s *fakeServers) GetUptime() time.Duration                                 { return time.Since(s.started) }
-func (*fakeServers) GetWallNanos() uint64                                       { return uint64(time.Now().UnixNano()) }
 func (*fakeServers) Sleep(duration time.Duration)                               { time.Sleep(duration) }
 func (*fakeServers) LearnAssignment(protocol.PartitionID, *protocol.Assignment) {}
 func (*fakeServers) RunOperations([]string, func(int, quorum.Route) quorum.Operation) {
 	panic("no key is undecided")
+}
+
+func (s *fakeServers) GetWallNanos() uint64 {
+	return uint64(time.Now().UnixNano() + s.clockOffset.Load())
 }
 
 func (*fakeServers) GetAssignment(protocol.PartitionID) *protocol.Assignment {
@@ -128,6 +133,8 @@ type fixture struct {
 	store    *objecttest.Store
 	catalog  *catalogtest.Catalog
 	contents catalog.Contents
+	// retention is that of the feeds that setFeed creates.
+	retention time.Duration
 	// proxies holds those that get the changes of the catalog.
 	proxies []*testProxy
 }
@@ -136,7 +143,7 @@ func runFixture(t *testing.T, body func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		servers := &fakeServers{started: time.Now(), holds: map[protocol.PartitionID]feed.Hold{}}
 		t.Cleanup(func() { time.Sleep(2 * tailIdleTimeout) })
-		body(&fixture{t: t, servers: servers, store: objecttest.NewStore(), catalog: catalogtest.NewCatalog(), contents: catalog.NewContents()})
+		body(&fixture{t: t, servers: servers, store: objecttest.NewStore(), catalog: catalogtest.NewCatalog(), contents: catalog.NewContents(), retention: time.Hour})
 	})
 }
 
@@ -161,7 +168,7 @@ func (f *fixture) startProxy(name string) *testProxy {
 
 // setFeed gives the bucket a feed with feedID, or none if that is empty.
 func (f *fixture) setFeed(bucketName, feedID string) {
-	bucket := &catalog.Bucket{Name: bucketName, Feed: catalog.Feed{ID: feedID, RetentionSeconds: 3600}}
+	bucket := &catalog.Bucket{Name: bucketName, Feed: catalog.Feed{ID: feedID, RetentionSeconds: int64(f.retention.Seconds())}}
 	_ = f.catalog.CreateBucket(f.t.Context(), *bucket) // It may exist.
 	require.NoError(f.t, f.catalog.UpdateBucket(f.t.Context(), bucket, func(stored *catalog.Bucket) { *stored = *bucket }))
 	f.contents.Buckets[bucketName] = bucket
@@ -201,7 +208,7 @@ func (f *fixture) putObjects(bucketName string, keys ...string) {
 func (f *fixture) readUntilNow(p *testProxy, cursor *Cursor) (keys []string, _ error) {
 	for now := time.Now(); !cursor.GetWatermark().After(now); p.WaitForSegments(cursor, 100*time.Millisecond) {
 		require.Less(f.t, time.Since(now), time.Minute, "the watermark does not advance")
-		if _, err := p.ReadEvents(cursor, func(event *feedapi.Event) { keys = append(keys, event.Key) }); err != nil {
+		if _, err := p.ReadEvents(cursor, "", func(event *feedapi.Event) { keys = append(keys, event.Key) }); err != nil {
 			return nil, err
 		}
 		*cursor = *f.openCursor(p, cursor.feedID, cursor.String())

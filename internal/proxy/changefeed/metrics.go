@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -74,8 +75,10 @@ func (s *Service) measureConsumers(ctx context.Context) {
 				s.shards[0].logFailure(fmt.Errorf("list the cursors of bucket %q: %w", bucket.Name, err))
 			}
 			for _, cursor := range cursors {
-				if labels := [2]string{bucket.Name, cursor.Name}; !cursor.Watermark.IsZero() {
-					lags[labels] = max(lags[labels], time.Unix(0, int64(s.Host.GetWallNanos())).Sub(cursor.Watermark))
+				// A consumer that has not passed its first pages has no watermark, and is at least as far behind as its cursor is old.
+				progressTime := cmp.Or(cursor.Watermark, cursor.StoredTime)
+				if labels := [2]string{bucket.Name, cursor.Name}; !progressTime.IsZero() {
+					lags[labels] = max(lags[labels], time.Unix(0, int64(s.Host.GetWallNanos())).Sub(progressTime))
 				}
 			}
 		}

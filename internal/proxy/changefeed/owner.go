@@ -301,12 +301,12 @@ func (o *owner) storeCheckpoint(token string, condition *object.Condition) (*che
 	data := next.encode(o.service.Host.GetAssignment)
 	info, err := o.service.Store.Put(object.PutRequest{
 		Key: object.FormatFeedCheckpointKey(o.index), Body: bytes.NewReader(data), Size: int64(len(data)), Condition: condition,
-		Finish: func(uint64) (string, error) { return token, nil },
+		Finish: func(uint64) (string, error) { return token, nil }, DateHeaders: formatStoredTime,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store the checkpoint of shard %d: %w", o.index, err)
 	}
-	next.version, o.storedTime = info.Version, started
+	next.version, next.storedTime, o.storedTime = info.Version, parseStoredTime(&info), started
 	o.latest.Store(&cachedCheckpoint{next, started})
 	for index, log := range logs {
 		log.storedFirst.Store(next.logs[index].first)

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"bytes"
+	"crypto/md5"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ type segmentHead struct {
 // decodeSegmentHead takes a malformed number as 0, with which a segment promises nothing and expires first.
 func decodeSegmentHead(info *object.Info) segmentHead {
 	watermarkNanos, _ := strconv.ParseUint(info.Attributes, 10, 64)
-	storedNanos, _ := strconv.ParseInt(info.Headers, 10, 64)
-	return segmentHead{watermarkNanos, time.Unix(0, storedNanos)}
+	stored := parseStoredTime(info)
+	return segmentHead{limitWatermark(watermarkNanos, stored), stored}
 }
 
 // encodeSegment returns the bytes of a segment with the first of events, whose keys start with prefix, and the other events.
@@ -68,8 +69,9 @@ func encodeSegment(prefix string, events []feed.Event, isGap bool) (data []byte,
 	return data, events
 }
 
-// decodeSegment calls visit with each event, which it must not retain. It returns ErrCursorExpired for a gap.
-func decodeSegment(data []byte, visit func(*feedapi.Event)) error {
+// decodeSegment calls visit with each event whose key starts with prefix, which it must not retain. It returns errGap for a gap.
+// Every consumer decodes every segment, so it allocates nothing for the other events.
+func decodeSegment(data []byte, prefix string, visit func(*feedapi.Event)) error {
 	r := codec.NewReader(data)
 	checkFormat(&r)
 	if r.ReadBool() {
@@ -78,19 +80,22 @@ func decodeSegment(data []byte, visit func(*feedapi.Event)) error {
 	var event feedapi.Event
 	var size int64
 	for r.Len() > 0 && r.Err() == nil {
-		event = feedapi.Event{Key: r.ReadString(object.MaxKeyLength), Type: eventTypes[r.ReadEnum("kind", uint8(feed.KindCount-1))]}
-		event.Sequencer = hex.EncodeToString(r.ReadRaw(len(feed.Sequencer{})))
-		event.Time = time.UnixMilli(r.ReadSize()).UTC()
-		if event.Type != feedapi.TypeDeleted {
-			var attributes metadata.Attributes
-			size = r.ReadSize()
-			copy(attributes.MD5[:], r.ReadRaw(len(attributes.MD5)))
-			attributes.PartCount = int(r.ReadBounded("part_count", math.MaxUint16))
+		key, eventType := r.ReadBytes(object.MaxKeyLength), eventTypes[r.ReadEnum("kind", uint8(feed.KindCount-1))]
+		sequencer, millis := r.ReadRaw(len(feed.Sequencer{})), r.ReadSize()
+		var digest []byte
+		var partCount uint64
+		if eventType != feedapi.TypeDeleted {
+			size, digest, partCount = r.ReadSize(), r.ReadRaw(md5.Size), r.ReadBounded("part_count", math.MaxUint16)
+		}
+		if r.Err() != nil || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
+			continue
+		}
+		event = feedapi.Event{Key: string(key), Type: eventType, Time: time.UnixMilli(millis).UTC(), Sequencer: hex.EncodeToString(sequencer)}
+		if eventType != feedapi.TypeDeleted {
+			attributes := metadata.Attributes{MD5: [md5.Size]byte(digest), PartCount: int(partCount)}
 			event.Size, event.ETag = &size, strings.Trim(attributes.FormatETag(), `"`)
 		}
-		if r.Err() == nil {
-			visit(&event)
-		}
+		visit(&event)
 	}
 	return r.Finish()
 }
@@ -100,7 +105,7 @@ func (s *Service) createSegment(id segmentID, data []byte, watermarkNanos uint64
 	_, err := s.Store.Put(object.PutRequest{
 		Key: id.formatKey(), Body: bytes.NewReader(data), Size: int64(len(data)), Condition: new(object.Condition),
 		Finish:      func(uint64) (string, error) { return strconv.FormatUint(watermarkNanos, 10), nil },
-		DateHeaders: func(_ string, m object.Modification) string { return strconv.FormatInt(m.Time.UnixNano(), 10) },
+		DateHeaders: formatStoredTime,
 	})
 	if err != nil {
 		return fmt.Errorf("create segment %d of shard %d: %w", id.number, id.shard, err)

@@ -22,10 +22,11 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/feed"
+	"ecstore/internal/s3api/feedapi"
 )
 
-// ShardCount is a part of the stored format and of every cursor.
-const ShardCount = 16
+// ShardCount is the number of shards, each of which has one checkpoint.
+const ShardCount = object.FeedShardCount
 
 // Catalog adds the proxy's own copy, which may be old, to catalog.Catalog.
 type Catalog interface {
@@ -91,6 +92,16 @@ func buildFeedSet(contents catalog.Contents) *feedSet {
 func (s *feedSet) findBucket(storeKey string) int {
 	index, _ := slices.BinarySearch(s.prefixes, storeKey[:strings.IndexByte(storeKey, '/')+1])
 	return index
+}
+
+// getRetention returns feedapi.MaxRetention for a feed that the set lacks.
+func (s *feedSet) getRetention(feedID string) time.Duration {
+	for _, bucket := range s.buckets {
+		if bucket.Feed.ID == feedID {
+			return bucket.Feed.GetRetention()
+		}
+	}
+	return feedapi.MaxRetention
 }
 
 // NewService returns a Service that serves consumers at once, and finds changes during Run.

@@ -172,7 +172,7 @@ func TestRetentionExpiresOnlyTheCursorsThatLackEvents(t *testing.T) {
 		time.Sleep(59 * time.Minute)
 		f.requireKeys(p, current, generateKeys("old")...)
 		f.putObjects("tiles", "new")
-		time.Sleep(2 * time.Minute)
+		time.Sleep(2*time.Minute + trimDelay)
 		require.Equal(t, 1, f.countRecords(object.FormatFeedPrefix("F")))
 		_, err := f.readUntilNow(p, behind)
 		require.ErrorIs(t, err, errTrimmed)
@@ -231,11 +231,11 @@ func TestUnreadableSegmentStopsTheWatermarkButNoOtherShard(t *testing.T) {
 			return nil
 		}
 		watermark, eventCount := cursor.GetWatermark(), 0
-		_, err := p.ReadEvents(cursor, func(*feedapi.Event) { eventCount++ })
+		_, err := p.ReadEvents(cursor, "", func(*feedapi.Event) { eventCount++ })
 		require.NoError(t, err)
 		require.InDelta(t, 190, eventCount, 9)
 		require.Less(t, cursor.GetWatermark().Sub(watermark), time.Second)
-		_, err = p.ReadEvents(cursor, func(*feedapi.Event) {})
+		_, err = p.ReadEvents(cursor, "", func(*feedapi.Event) {})
 		require.ErrorIs(t, err, object.ErrUnavailable)
 	})
 }
@@ -273,7 +273,7 @@ func TestStoredCursorsAreBoundedAndExportTheirLag(t *testing.T) {
 		require.NoError(t, p.StoreCursor("backup", "7/", cursor, nil))
 		stored, err := p.LoadCursor("F", "backup", "7/")
 		require.NoError(t, err)
-		require.Equal(t, feedapi.StoredCursor{Name: "backup", Prefix: "7/", Cursor: cursor.String(), Watermark: cursor.GetWatermark()}, stored)
+		require.Equal(t, feedapi.StoredCursor{Name: "backup", Prefix: "7/", Cursor: cursor.String(), Watermark: cursor.GetWatermark(), StoredTime: time.Now().UTC()}, stored)
 		time.Sleep(5 * time.Minute)
 		require.InDelta(t, 300, f.readMetric(p, "consumer_lag_seconds"), consumerInterval.Seconds())
 	})
@@ -286,4 +286,87 @@ func TestDamagedCursorIsRefused(t *testing.T) {
 		_, err := parseCursor(text[:index]+string(text[index]^1)+text[index+1:], "F")
 		require.ErrorContains(t, err, "InvalidArgument")
 	}
+}
+
+// startWriter changes keys of every shard each second, until the test ends.
+func (f *fixture) startWriter(bucketName string) {
+	go func() {
+		for sleep(f.t.Context(), time.Second) {
+			f.putObjects(bucketName, generateKeys("t")[:80]...)
+		}
+	}()
+}
+
+func TestOldestCursorOfABusyFeedOutlastsTheNextTrim(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.retention = time.Minute
+		p := f.startProxy("a")
+		f.enableFeed(p, "tiles", "F")
+		f.startWriter("tiles")
+		time.Sleep(4 * time.Minute)
+		cursor, opened, oldest := f.openCursor(p, "F", feedapi.CursorOldest), time.Now(), time.Now()
+		time.Sleep(3 * trimInterval)
+		_, err := p.ReadEvents(cursor, "", func(event *feedapi.Event) {
+			if event.Time.Before(oldest) {
+				oldest = event.Time
+			}
+		})
+		require.NoError(t, err)
+		require.InDelta(t, f.retention.Seconds(), opened.Sub(oldest).Seconds(), 3)
+	})
+}
+
+func TestWatermarkRecoversFromAClockThatWasAhead(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startProxy("a")
+		cursor := f.enableFeed(p, "tiles", "F")
+		f.servers.clockOffset.Store(int64(time.Hour))
+		f.putObjects("tiles", generateKeys("first")...)
+		time.Sleep(2 * checkpointInterval)
+		f.servers.clockOffset.Store(0)
+		f.requireKeys(p, cursor, generateKeys("first")...)
+		f.putObjects("tiles", generateKeys("second")...)
+		f.requireKeys(p, cursor, generateKeys("second")...)
+	})
+}
+
+func TestCursorWithoutAWatermarkExportsItsLag(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startProxy("a")
+		f.enableFeed(p, "tiles", "F")
+		require.NoError(t, p.StoreCursor("hook", "", f.openCursor(p, "F", feedapi.CursorOldest), nil))
+		time.Sleep(5 * time.Minute)
+		require.InDelta(t, 300, f.readMetric(p, "consumer_lag_seconds"), consumerInterval.Seconds())
+	})
+}
+
+func TestSegmentsOfALostCheckpointAreDeleted(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.retention = feedapi.DefaultRetention
+		p := f.startProxy("a")
+		f.enableFeed(p, "tiles", "F")
+		f.putObjects("tiles", generateKeys("old")...)
+		time.Sleep(time.Minute)
+		for shard := range ShardCount {
+			require.NoError(t, f.store.Delete(object.FormatFeedCheckpointKey(shard), nil))
+		}
+		time.Sleep(time.Minute)
+		f.putObjects("tiles", "new")
+		time.Sleep(collectionInterval)
+		require.Equal(t, 1, f.countRecords(object.FormatFeedPrefix("F")))
+		f.requireKeys(p, f.openCursor(p, "F", feedapi.CursorOldest), "new")
+	})
+}
+
+func TestPrefixSelectsEvents(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startProxy("a")
+		cursor := f.enableFeed(p, "tiles", "F")
+		f.putObjects("tiles", append(generateKeys("private/"), "public", "public/", "public/a")...)
+		time.Sleep(takeoverTimeout)
+		var keys []string
+		_, err := p.ReadEvents(cursor, "public/", func(event *feedapi.Event) { keys = append(keys, event.Key) })
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{"public/", "public/a"}, keys)
+	})
 }

@@ -16,12 +16,13 @@ func formatCursorKey(feedID, name, prefix string) string {
 	return object.FormatFeedCursorKey(feedID, name+"/"+prefix)
 }
 
-func buildStoredCursor(feedID, name, prefix, text string) feedapi.StoredCursor {
-	stored := feedapi.StoredCursor{Name: name, Prefix: prefix, Cursor: text}
-	if cursor, err := parseCursor(text, feedID); err == nil {
-		stored.Watermark = cursor.GetWatermark()
+// buildStoredCursor returns an expired cursor for a record without one, which `ecstore repair accept-loss` writes for a lost record.
+func buildStoredCursor(feedID, name, prefix string, info *object.Info) feedapi.StoredCursor {
+	cursor, err := parseCursor(info.Attributes, feedID)
+	if err != nil {
+		cursor = &Cursor{feedID: feedID}
 	}
-	return stored
+	return feedapi.StoredCursor{Name: name, Prefix: prefix, Cursor: cursor.String(), Watermark: cursor.GetWatermark(), StoredTime: parseStoredTime(info)}
 }
 
 // LoadCursor returns the cursor that StoreCursor has stored with name and prefix.
@@ -33,7 +34,7 @@ func (s *Service) LoadCursor(feedID, name, prefix string) (feedapi.StoredCursor,
 	if err != nil {
 		return feedapi.StoredCursor{}, err
 	}
-	return buildStoredCursor(feedID, name, prefix, result.Attributes), nil
+	return buildStoredCursor(feedID, name, prefix, &result.Info), nil
 }
 
 // StoreCursor replaces the cursor with name and prefix. Concurrent creations can exceed feedapi.MaxStoredCursors.
@@ -46,7 +47,10 @@ func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, client object
 	if err != nil {
 		return err
 	}
-	_, err = s.Store.Put(object.PutRequest{Key: key, Client: client, Body: strings.NewReader(""), Finish: func(uint64) (string, error) { return cursor.String(), nil }})
+	_, err = s.Store.Put(object.PutRequest{
+		Key: key, Client: client, Body: strings.NewReader(""), DateHeaders: formatStoredTime,
+		Finish: func(uint64) (string, error) { return cursor.String(), nil },
+	})
 	return err
 }
 
@@ -70,7 +74,7 @@ func (s *Service) ListCursors(feedID string) ([]feedapi.StoredCursor, error) {
 		page, err := s.Store.List(request)
 		for _, entry := range page.Entries {
 			name, prefix, _ := strings.Cut(entry.Key[len(keyPrefix):], "/")
-			cursors, request.StartAfter = append(cursors, buildStoredCursor(feedID, name, prefix, entry.Info.Attributes)), entry.Key
+			cursors, request.StartAfter = append(cursors, buildStoredCursor(feedID, name, prefix, &entry.Info)), entry.Key
 		}
 		if err != nil || !page.Truncated || len(page.Entries) == 0 {
 			return cursors, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 const (
 	trimInterval = 10 * time.Second
+	// trimDelay is how long a segment outlasts the retention, so that a consumer which begins at the oldest event can pass it.
+	trimDelay = time.Minute
 	// maxTrimmedSegments bounds the segments of one log that one pass expires.
 	maxTrimmedSegments = 1000
 
@@ -29,19 +32,53 @@ const (
 
 // runTrimmer deletes the segments that are older than their feed's retention, until ctx ends.
 func (o *owner) runTrimmer(ctx context.Context) {
-	for sleep(ctx, trimInterval) {
+	for sweepTime := time.Now().Add(rand.N(collectionInterval - trimInterval)); sleep(ctx, trimInterval); {
 		// Both this time and that of a segment are the servers', so no single wrong clock shortens the retention.
 		now, err := o.service.Store.ReadClock(object.FormatFeedCheckpointKey(o.index))
 		if err != nil {
 			o.logFailure(fmt.Errorf("read the servers' clocks: %w", err))
 			continue
 		}
+		isSweepDue := !time.Now().Before(sweepTime)
+		if isSweepDue {
+			sweepTime = sweepTime.Add(collectionInterval)
+		}
 		for _, log := range *o.logs.Load() {
-			if err := errors.Join(o.deleteExpired(ctx, log), o.expireSegments(ctx, log, now)); err != nil {
+			err := errors.Join(o.deleteExpired(ctx, log), o.expireSegments(ctx, log, now))
+			if err == nil && isSweepDue {
+				err = o.deleteOrphanedSegments(ctx, log)
+			}
+			if err != nil {
 				o.logFailure(err)
 			}
 		}
 	}
+}
+
+// deleteOrphanedSegments deletes the segments below the start of log: those of an earlier log whose checkpoint is gone, and those
+// that a former owner has created after their trim. Only a stored start counts, because another owner can have stored a lower one.
+func (o *owner) deleteOrphanedSegments(ctx context.Context, log *shardLog) error {
+	prefix, start := object.FormatFeedShardPrefix(log.feedID, o.index), min(log.deleted.Load(), log.storedFirst.Load())
+	// Most logs have no such segment, which a page of one entry shows.
+	for request := (object.ListRequest{Prefix: prefix, Limit: 1}); ctx.Err() == nil; request.Limit = collectionPageSize {
+		page, err := o.service.Store.List(request)
+		if err != nil {
+			return fmt.Errorf("list the segments of shard %d: %w", o.index, err)
+		}
+		for _, entry := range page.Entries {
+			if number, err := strconv.ParseUint(entry.Key[len(prefix):], 16, 64); err != nil || number >= start || ctx.Err() != nil {
+				return err
+			}
+			if err := o.service.Store.Delete(entry.Key, nil); err != nil {
+				return fmt.Errorf("delete the orphaned segment %q: %w", entry.Key, err)
+			}
+			request.StartAfter = entry.Key
+		}
+		if !page.Truncated || len(page.Entries) == 0 {
+			break
+		}
+	}
+	return nil
 }
 
 func (o *owner) deleteExpired(ctx context.Context, log *shardLog) error {
@@ -59,7 +96,7 @@ func (o *owner) expireSegments(ctx context.Context, log *shardLog, now time.Time
 	for count := 0; count < maxTrimmedSegments && log.first.Load() < log.next.Load() && ctx.Err() == nil; count++ {
 		id := segmentID{log.feedID, o.index, log.first.Load()}
 		head, exists, err := o.service.readSegmentHead(id)
-		if err != nil || exists && now.Sub(head.stored) < time.Duration(log.retention.Load()) {
+		if err != nil || exists && now.Sub(head.stored) < time.Duration(log.retention.Load())+trimDelay {
 			return err
 		}
 		log.raiseFirst(id.number + 1)

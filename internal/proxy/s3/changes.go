@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"ecstore/internal/proxy/changefeed"
@@ -50,7 +49,8 @@ type eventPage struct {
 }
 
 // readEventPage advances cursor, and stores the JSON encodings of the values other than nil that convert returns, with separator
-// between them. It first checks the access again, because a request can wait for much longer than a revocation does.
+// between them. convert gets only the keys with the request's prefix, which is the subject of its authorization. The access is
+// checked again first, because a request can wait for much longer than a revocation does.
 func (s *Server) readEventPage(r *request, cursor *changefeed.Cursor, separator string, convert func(*feedapi.Event) any) (page eventPage, _ error) {
 	page.document = r.getAccount().NewDocument()
 	if err := cmp.Or(s.recheckFeed(r), r.reserveMemory(changefeed.MaxReadMemory)); err != nil {
@@ -60,7 +60,7 @@ func (s *Server) readEventPage(r *request, cursor *changefeed.Cursor, separator 
 	var encodeError error
 	var encoded bytes.Buffer
 	output, encoder := bufio.NewWriter(page.document), json.NewEncoder(&encoded)
-	hasMore, err := s.config.Feeds.ReadEvents(cursor, func(event *feedapi.Event) {
+	hasMore, err := s.config.Feeds.ReadEvents(cursor, r.query.Get("prefix"), func(event *feedapi.Event) {
 		value := convert(event)
 		if value == nil {
 			return
@@ -99,7 +99,7 @@ func (s *Server) getChanges(r *request) error {
 	if err := cmp.Or(s.requireFeed(r.bucket), err); err != nil {
 		return err
 	}
-	prefix, target := r.query.Get("prefix"), r.query.Get("target")
+	target := r.query.Get("target")
 	if target != "" && !s.getRules(r.bucket).notifications.HasTarget(target) {
 		return s3err.InvalidArgument.Errorf("no notification rule of bucket %q has the target %.80q; add one with the Queue arn:ecstore:sqs:::NAME", r.bucketName, target)
 	}
@@ -108,9 +108,6 @@ func (s *Server) getChanges(r *request) error {
 		return err
 	}
 	selectEvent := func(event *feedapi.Event) any {
-		if !strings.HasPrefix(event.Key, prefix) {
-			return nil
-		}
 		if target != "" {
 			rule := s.getRules(r.bucket).notifications.FindRule(target, event)
 			if rule == nil {
@@ -210,7 +207,7 @@ func (r *request) parseWatchFilter() (*notification.Filter, error) {
 	if !r.SupportsChunks() {
 		return nil, s3err.InvalidRequest.Errorf("a stream of events requires HTTP/1.1")
 	}
-	filter := &notification.Filter{Prefix: r.query.Get("prefix"), Suffix: r.query.Get("suffix")}
+	filter := &notification.Filter{Suffix: r.query.Get("suffix")}
 	for _, parameter := range r.query {
 		if parameter.Name == watchParameter {
 			filter.Types = append(filter.Types, notification.FindTypes(parameter.Value)...)

@@ -91,6 +91,8 @@ type StoredCursor struct {
 	Prefix    string    `json:"prefix,omitempty"`
 	Cursor    string    `json:"cursor"`
 	Watermark time.Time `json:"watermark,omitzero"`
+	// StoredTime is the servers' time at which Cursor was stored.
+	StoredTime time.Time `json:"stored_time,omitzero"`
 }
 
 // NameRule describes the names that IsValidName accepts.

@@ -1,0 +1,31 @@
+package changefeed
+
+import (
+	"strconv"
+	"time"
+
+	"ecstore/internal/object"
+)
+
+// formatStoredTime is the object.PutRequest.DateHeaders of every record, whose headers are thus the servers' time of its write.
+func formatStoredTime(_ string, modification object.Modification) string {
+	return strconv.FormatInt(modification.Time.UnixNano(), 10)
+}
+
+// parseStoredTime returns the zero time for malformed headers.
+func parseStoredTime(info *object.Info) time.Time {
+	nanos, err := strconv.ParseInt(info.Headers, 10, 64)
+	if err != nil || nanos <= 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanos).UTC()
+}
+
+// limitWatermark lowers a watermark to the time of the record that has it. The watermarks of a cursor only rise, so one from
+// a proxy whose clock was ahead would otherwise cover changes that have yet to be made.
+func limitWatermark(watermarkNanos uint64, stored time.Time) uint64 {
+	if stored.IsZero() {
+		return watermarkNanos
+	}
+	return min(watermarkNanos, uint64(stored.UnixNano()))
+}
