@@ -261,7 +261,7 @@ func printDependentObjects(s *operatorSession, loss *operator.Loss) {
 }
 
 func confirmLoss(ctx context.Context, s *operatorSession, loss *operator.Loss) error {
-	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog and of multipart uploads will be replaced.\n"+
+	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog, of multipart uploads and of change feeds will be replaced.\n"+
 		"Writes that only those disks knew of will be lost. If such a disk can still be read, start its server first: afterwards it must never run on its old directory.\n",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
 	if err := s.askConfirmation(ctx); err != nil {

@@ -297,6 +297,13 @@ Older files use [older terms](../README.md).
 - [nginx served gzip to clients that did not accept it](nginx-inherits-gzip.md)
 - [nginx failed downloads that a proxy on a slow link completes](nginx-times-out-on-a-slow-link.md)
 
+## The change feed
+
+- [An accepted loss stopped every change feed](accepted-loss-stops-the-feeds.md)
+- [A new consumer of a busy feed got 410 at once](oldest-cursor-expires-at-once.md)
+- [A fast clock left watermarks in the future, and a new consumer had no lag](feed-watermarks.md)
+- [`mc` took one key for another, and a misspelled filter selected every key](notification-keys-and-filters.md)
+
 ## `ecstore copy`
 
 - [`copy --delete` deleted its source, or emptied the destination](copy-deletes-what-it-should-keep.md)

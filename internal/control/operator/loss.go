@@ -52,7 +52,7 @@ type Loss struct {
 	SkippedPartitions []protocol.PartitionID `json:"skipped_partitions,omitempty"`
 	// SkipReason names those servers for the last of SkippedPartitions.
 	SkipReason string `json:"skip_reason,omitempty"`
-	// HiddenKeys holds the lost records of the catalog and of multipart uploads, which no S3 request can overwrite.
+	// HiddenKeys holds the lost records of the catalog, of multipart uploads and of change feeds, which no S3 request can overwrite.
 	HiddenKeys []string `json:"-"`
 	// Catalog is set by FindCatalogLoss.
 	Catalog *CatalogLoss `json:"catalog,omitempty"`
@@ -193,9 +193,13 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 	}
 }
 
-// ReplaceHiddenRecords follows AcceptLoss. It writes the lost records of the catalog again from etcd.
+// ReplaceHiddenRecords follows AcceptLoss. It restarts the change feeds, and writes the lost records of the catalog again from etcd.
 // It leaves those that store can read, which it could not try while their partitions had no quorum.
 func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
+	return errors.Join(o.restartFeeds(ctx, store, loss), o.replaceCatalogRecords(ctx, store, log, loss))
+}
+
+func (o *Operator) replaceCatalogRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
 	if err := o.skipLostEntries(ctx, store, log, loss); err != nil {
 		return err
 	}
@@ -204,6 +208,9 @@ func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store,
 		return catalogdb.ErrReplayPending // The catalog may lack the changes of the lost records.
 	}
 	for index := 0; err == nil && index < len(loss.HiddenKeys); index++ {
+		if isFeedKey(loss.HiddenKeys[index]) {
+			continue
+		}
 		var isReadable bool
 		isReadable, err = CheckReadable(ctx, store, loss.HiddenKeys[index])
 		if err == nil && !isReadable {

@@ -1,0 +1,15 @@
+# An accepted loss stopped every change feed
+
+**Found by** an independent test of the feed, in reading `repair accept-loss`, and reproduced on real processes with 11 wiped servers.
+
+**Cause.** The command replaced each lost hidden record that it did not know with an empty one, which is right for a fence. An empty checkpoint does not decode, so no proxy claimed its shard again, and no feed could be
+read or enabled. Deleting only the lost records would not have sufficed. The oldest cursor would have met a missing segment until the retention ended, and a new owner could have filled a hole that consumers had passed.
+A key that the loss had returned to an earlier state also had no event.
+
+**Fix.** If a partition or a record of a feed is lost, the command deletes all 16 checkpoints. The proxies begin new logs with higher numbers, so every cursor expires. A lost stored cursor is emptied and counts as expired,
+because a deleted one would restart its consumer without an error. Each owner lists the start of its logs once an hour, and deletes the segments of earlier ones, which used to stay until the feed ended.
+The cost is that all consumers must synchronize again, and one listing per shard and feed in an hour.
+
+**What remains.** If the command is interrupted after the partitions take writes, and no record of a feed is unreadable, its repetition does not know of the loss and expires no cursor.
+
+**Tests:** `TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed` and `TestSegmentsOfALostCheckpointAreDeleted`.
