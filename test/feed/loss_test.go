@@ -31,6 +31,8 @@ func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 	for _, process := range h.FilterByRole("storage") {
 		names = append(names, process.ID)
 	}
+	// A running owner could replace its lost checkpoint by itself.
+	names = append(names, "proxy-0", "proxy-1")
 	h.Kill(names...)
 	for _, name := range names[:11] {
 		require.NoError(t, os.RemoveAll(h.GetProcess(name).DataDirectory))
