@@ -126,6 +126,7 @@ Older files use [older terms](../README.md).
 
 - [The limiter stalled writers beside rare reads, and ignored a flood that preceded every read](limiter-misjudges-rare-reads.md)
 - [The proxies' shares of a flood diverged](flood-shares-of-proxies-diverge.md)
+- [Large transfers did not yield if they preceded the viewers or outlasted a lag](bulk-work-keeps-a-high-base.md)
 - [Two signals of congestion slowed changes without a congestion](overload-signals-outlast-their-cause.md)
 - [Requests kept their turns after their clients had left](departed-clients-keep-their-turns.md)
 - [Rate limits kept refusing a load that fit](flood-limit-traps-main-bucket.md)

@@ -48,6 +48,9 @@ func (c *controller) adjustBulkRates(elapsed time.Duration) (canSlowDown bool) {
 }
 
 func (c *controller) computeBulkRate(f *flowState, minRate float64, elapsed time.Duration) float64 {
+	if c.isCalibrating() {
+		return minRate
+	}
 	rate, usedRate := float64(f.pacer.rate.Load()), max(f.usualRate, f.servedRate)
 	if !f.request.HasStarted {
 		rate = min(rate, maxBulkHeadroom*max(usedRate, minRate))

@@ -37,6 +37,7 @@ type controller struct {
 	slowStartEnd    time.Time
 	pause           pause
 	trial           trial
+	calibration     calibration
 	lastRefusalTime time.Time
 	refusalRate     float64
 }
@@ -88,6 +89,7 @@ func (c *controller) adjustLimits() {
 	c.summarizeFlows(elapsed)
 	c.measureLatency()
 	c.updateTrial()
+	c.updateCalibration(previous)
 	switch {
 	case c.isSaturated() && c.detectFloods():
 	case c.pause.isActive():
@@ -209,6 +211,8 @@ func (c *controller) adjustBaseLatency(elapsed time.Duration, canSlowBulkWork bo
 	base := float64(c.baseLatency)
 	switch {
 	case c.latency == 0:
+	case c.latency < c.baseLatency && c.isCalibrating():
+		moveAverage(&base, float64(c.latency), elapsed, rateWindow)
 	case c.latency < c.baseLatency:
 		moveAverage(&base, float64(c.latency), elapsed, usualWindow/2)
 	case c.load.floodCount == 0 && c.load.pendingCount <= saturatedCapacity && !canSlowBulkWork:

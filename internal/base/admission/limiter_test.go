@@ -134,8 +134,9 @@ func TestNewLoadThatFitsIsServed(t *testing.T) {
 				c.startViewers(mainTenant, 500)
 				load := c.startOpenLoop(testCase.load, testCase.rate)
 				assert.Zero(t, measureLoad(25*time.Second, load).refusalCount)
-				result := measureLoad(2*time.Second, load)
-				assert.Greater(t, result.getRate(), 0.95*float64(testCase.rate))
+				// The rate of bulk work varies by 6% between periods of 2 s.
+				result := measureLoad(10*time.Second, load)
+				assert.Greater(t, result.getRate(), 0.97*float64(testCase.rate))
 				assert.Less(t, result.getLatency(1), testCase.maxLatency)
 			})
 		})
@@ -254,6 +255,75 @@ func TestClientsWithoutBackoffGetDelayedRefusals(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		// Each waiting client adds about two delayed refusals a second.
 		assert.Less(t, measureLoad(2*time.Second, load).refusalCount/2, minRefusalRate+refusalsPerCost*1000+2*2000)
+	})
+}
+
+func TestRefusalReserveOutlastsADropInThroughput(t *testing.T) {
+	const servedRate = 10_000
+	limiter := NewLimiter(nil)
+	c := &limiter.controller
+	for _, currentRate := range []float64{servedRate, servedRate / 10} {
+		for range time.Second / adjustmentInterval {
+			c.now, c.load.servedRate = c.now.Add(adjustmentInterval), currentRate
+			c.adjustRefusals(adjustmentInterval)
+		}
+		require.InEpsilon(t, (minRefusalRate+refusalsPerCost*servedRate)*refusalReserve.Seconds(), limiter.refusals.Burst(), 0.1)
+	}
+}
+
+func TestUploadsYieldToViewersThatStartWithThem(t *testing.T) {
+	t.Parallel()
+	runModel(t, newGradualModel(), func(t *testing.T, c *modelCluster) {
+		const uploadCost = 5
+		uploads := c.startClosedLoop(&modelLoad{tenant: otherTenant, priority: PriorityBulk, cost: uploadCost}, 64)
+		c.startViewers(mainTenant, 500)
+		time.Sleep(time.Second)
+		assert.Less(t, uploadCost*measureLoad(2*time.Second, uploads).getRate(), 2000.0)
+	})
+}
+
+func TestUploadsYieldAgainAfterALag(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+		runModel(t, &modelCluster{latency: time.Millisecond, latencyPerCost: 200 * time.Microsecond, proxyCount: 2}, func(t *testing.T, c *modelCluster) {
+			viewers := c.startViewers(mainTenant, 500)
+			usual := measureLoad(time.Second, viewers)
+			c.startClosedLoop(&modelLoad{tenant: otherTenant, priority: PriorityBulk, cost: 5}, 64)
+			time.Sleep(2 * time.Second)
+			c.lag.Store(int64(lag))
+			time.Sleep(20 * time.Second)
+			c.lag.Store(0)
+			time.Sleep(calibrationInterval + 2*calibrationDuration)
+			assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(0.5), 3*usual.getLatency(0.5), "lag=%s", lag)
+		})
+	}
+}
+
+func TestViewersDoNotYieldToAnOlderFlood(t *testing.T) {
+	t.Parallel()
+	runModel(t, newGradualModel(), func(t *testing.T, c *modelCluster) {
+		c.startClosedLoop(&modelLoad{tenant: otherTenant}, 1000)
+		time.Sleep(2 * time.Second)
+		viewers := c.startOpenLoop(&modelLoad{tenant: mainTenant}, 2000)
+		assert.Zero(t, measureLoad(3*time.Second, viewers).refusalCount)
+		result := measureLoad(3*time.Second, viewers)
+		assert.Zero(t, result.refusalCount)
+		assert.InEpsilon(t, 2000, result.getRate(), 0.05)
+	})
+}
+
+func TestFloodDoesNotBecomeUsual(t *testing.T) {
+	t.Parallel()
+	runModel(t, newGradualModel(), func(t *testing.T, c *modelCluster) {
+		c.startViewers(mainTenant, 250).stop()
+		flood := c.startClosedLoop(&modelLoad{tenant: otherTenant}, 200)
+		time.Sleep(5 * time.Second)
+		viewers := c.startViewers(mainTenant, 250)
+		for range 6 {
+			results := measureLoads(2*time.Second, flood, viewers)
+			assert.Less(t, results[0].getRate(), 2500.0)
+			assert.Less(t, results[1].getLatency(0.5), 3*c.latency)
+		}
 	})
 }
 

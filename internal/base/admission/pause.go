@@ -37,7 +37,12 @@ func (c *controller) isPauseDue(previous time.Time) bool {
 	if c.limiter.GetWaiterCount() == 0 {
 		interval = rarePauseInterval
 	}
-	return c.hasBacklog() && c.latency > 0 && previous.UnixNano()/int64(interval) != c.now.UnixNano()/int64(interval)
+	return c.hasBacklog() && c.latency > 0 && c.hasPassedMultiple(interval, previous)
+}
+
+// hasPassedMultiple reports whether the wall clock has passed a multiple of interval since previous.
+func (c *controller) hasPassedMultiple(interval time.Duration, previous time.Time) bool {
+	return previous.UnixNano()/int64(interval) != c.now.UnixNano()/int64(interval)
 }
 
 func (c *controller) startPause(p pause) {
