@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -18,11 +19,12 @@ func formatCursorKey(feedID, name, prefix string) string {
 
 // buildStoredCursor returns an expired cursor for a record without one, which `ecstore repair accept-loss` writes for a lost record.
 func buildStoredCursor(feedID, name, prefix string, info *object.Info) feedapi.StoredCursor {
-	cursor, err := parseCursor(info.Attributes, feedID)
-	if err != nil {
-		cursor = &Cursor{feedID: feedID}
+	expired := Cursor{feedID: feedID}
+	stored := feedapi.StoredCursor{Name: name, Prefix: prefix, Cursor: cmp.Or(info.Attributes, expired.String()), StoredTime: parseStoredTime(info)}
+	if cursor, err := parseCursor(stored.Cursor, feedID); err == nil {
+		stored.Watermark = cursor.GetWatermark()
 	}
-	return feedapi.StoredCursor{Name: name, Prefix: prefix, Cursor: cursor.String(), Watermark: cursor.GetWatermark(), StoredTime: parseStoredTime(info)}
+	return stored
 }
 
 // LoadCursor returns the cursor that StoreCursor has stored with name and prefix.
