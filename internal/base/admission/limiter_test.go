@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 var floodDuration = flag.Duration("flood-duration", 5*time.Minute, "simulated duration of the first flood of TestLongFloodStaysLimited")
@@ -24,7 +26,7 @@ func TestFloodsDoNotDelayAnotherBucket(t *testing.T) {
 				start := measureLoad(time.Second, loads[0])
 				assert.Zero(t, start.refusalCount)
 				results := measureLoads(5*time.Second, loads...)
-				assert.Less(t, results[0].getLatency(0.999), 2*(c.latency+c.serviceTime))
+				assert.Less(t, results[0].getLatency(1), 2*(c.latency+c.serviceTime))
 				assert.Zero(t, results[0].refusalCount)
 				for _, flood := range results[1:] {
 					assert.Greater(t, flood.getRate()*float64(testCase.floodCount), 0.8*9000)
@@ -60,7 +62,7 @@ func TestFloodThatPrecedesTheViewersIsLimited(t *testing.T) {
 			viewers := c.startOpenLoop(&modelLoad{tenant: otherTenant}, 1000)
 			assert.Zero(t, measureLoad(3*time.Second, viewers).refusalCount)
 			results := measureLoads(3*time.Second, viewers, flood)
-			assert.Less(t, results[0].getLatency(0.999), 2*(c.latency+c.serviceTime), "lead=%s", lead)
+			assert.Less(t, results[0].getLatency(1), 2*(c.latency+c.serviceTime), "lead=%s", lead)
 			assert.Greater(t, results[1].getRate(), 0.8*9000, "lead=%s", lead)
 		})
 	}
@@ -72,17 +74,17 @@ func TestLongFloodStaysLimited(t *testing.T) {
 		viewers, maxLatency := c.startViewers(mainTenant, 200), 2*(c.latency+c.serviceTime)
 		c.startClosedLoop(&modelLoad{tenant: otherTenant}, 300)
 		time.Sleep(time.Second)
-		assert.Less(t, measureLoad(*floodDuration, viewers).getLatency(0.999), maxLatency)
+		assert.Less(t, measureLoad(*floodDuration, viewers).getLatency(1), maxLatency)
 
 		c.startClosedLoop(&modelLoad{tenant: thirdTenant}, 300)
 		time.Sleep(time.Second)
-		assert.Less(t, measureLoad(time.Minute, viewers).getLatency(0.999), maxLatency, "beside a second flood")
+		assert.Less(t, measureLoad(time.Minute, viewers).getLatency(1), maxLatency, "beside a second flood")
 
 		c.lag.Store(int64(9 * c.latency))
 		time.Sleep(10 * time.Second)
 		c.lag.Store(0)
 		time.Sleep(30 * time.Second)
-		assert.Less(t, measureLoad(time.Minute, viewers).getLatency(0.999), maxLatency, "after a temporary slowdown of the cluster")
+		assert.Less(t, measureLoad(time.Minute, viewers).getLatency(1), maxLatency, "after a temporary slowdown of the cluster")
 	})
 }
 
@@ -346,5 +348,29 @@ func BenchmarkLimiterWithoutFlood(b *testing.B) {
 			ticket.CountViewer()
 			ticket.Finish()
 		}
+	})
+}
+
+// The latency stays below that of saturation, so the added reads must not wait.
+func TestBurstThatFitsIsNotDelayed(t *testing.T) {
+	t.Parallel()
+	for _, usualRate := range []int{1, 800} {
+		runModel(t, &modelCluster{latency: time.Millisecond, latencyPerCost: 150 * time.Microsecond}, func(t *testing.T, c *modelCluster) {
+			c.startOpenLoop(&modelLoad{tenant: otherTenant}, usualRate)
+			c.startViewers(mainTenant, 1000)
+			result := measureLoad(3*time.Second, c.startOpenLoop(&modelLoad{tenant: otherTenant}, 2700))
+			assert.Zero(t, result.refusalCount, "usual_rate=%d", usualRate)
+			assert.Less(t, result.getLatency(1), 4*c.latency, "usual_rate=%d", usualRate)
+		})
+	}
+}
+
+// Both loads together take 90% of the capacity. The new one asks for more than maxDemandFactor times its limit, so it gets no trial.
+func TestKnownIssueNewLoadNearTheCapacityIsRefused(t *testing.T) {
+	t.Parallel()
+	runModel(t, newGradualModel(), func(t *testing.T, c *modelCluster) {
+		c.startViewers(mainTenant, 500)
+		result := measureLoad(10*time.Second, c.startOpenLoop(&modelLoad{tenant: otherTenant}, 4000))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, result.refusalCount) })
 	})
 }
