@@ -152,4 +152,5 @@ That is still five times the healthy value or more. The work there is per partit
 - On one machine the permits bound each process, and not their sum.
 - The cause of the spike in the second of a host's return was not isolated.
 - Two servers query the inventory of every key that a down server has missed, although they can only confirm that it is missing.
-- With 410 slots per disk on 2 cores, a host sometimes needed 25 to 30 s to vote instead of 10 (35 to 40 before). The cause was not isolated.
+- With 410 slots per disk on 2 cores, a host sometimes needed 25 to 30 s to vote instead of 10 (35 to 40 before). One cause was found by reading: each of 16 concurrent scans that met one stall doubled the delay of all steps,
+  which reached 10 s at once. Overlapping scans now double it once. On 4 idle cores both the old and the new build vote after 10.4 to 10.7 s, so that run shows nothing about the fix. The new build's GET p99 there is 19 to 23 ms, against 74 to 130.

@@ -250,3 +250,6 @@ any cluster's, so the counts only rank the [cases](../docs/design/refusals.md). 
 Two more seeds failed the refusal check by its own fault, both with a paused proxy. In seed 9100730447, one of 778,023, the proxy was paused for 8 s after the accept of a
 conditional PUT. The check permitted that only with `ErrDeadline`, and a proposer reports its deadline as `ErrUndecided`. In seed 21088 of the search for pauses, a PUT resumed 444 ms before its deadline
 and waited 400 ms of that for lost replies. The check took the few nanoseconds between that wait and the next request for idle time.
+
+Seed 81000123495 failed the check of a refusal for an unsettled change, again by the check's fault. The fifth voter without the reservation was paused for 2.2 s, and promised after the prepare had timed out, during the read
+that follows it. The check counted every promise up to the accept. It now ends the prepare at that read, as the check for missed promises already did.

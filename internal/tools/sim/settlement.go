@@ -63,16 +63,20 @@ func (r *clientRequest) findUnsettledReason() string {
 func (r *clientRequest) findPromisingVoters() (voters protocol.SlotSet) {
 	var accept *call
 	var examined protocol.SlotSet
+	// The prepare ends with the first request of the next step, which is the accept or another read of the base.
+	var prepareEnd time.Duration
 	for _, call := range slices.Backward(r.driver.calls) {
 		ballot := call.request.Consensus
 		switch {
+		case call.request.Kind == protocol.RequestRead && accept != nil && examined == 0:
+			prepareEnd = call.sentAt
 		case call.request.Kind != protocol.RequestBallot, call.isRerouted:
 		case ballot.Accepted == ballot.Promise && (accept == nil || ballot.Promise == accept.request.Consensus.Promise):
-			accept = call
+			accept, prepareEnd = call, call.sentAt
 		case accept != nil && ballot.Promise == accept.request.Consensus.Promise && !examined.Contains(call.slot):
 			examined.Add(call.slot)
 			isGranted := !call.isUnsent && call.isResolved && call.status == protocol.StatusOK
-			isAnswered := isGranted && call.resolvedAt <= accept.sentAt
+			isAnswered := isGranted && call.resolvedAt <= prepareEnd
 			isAwaitable := isGranted && call.resolvedAt-call.sentAt <= maxPromptLatency && accept.sentAt-r.started < replyTimeout-maxPromptLatency
 			if (isAnswered || isAwaitable) && r.wasVoterSince(call.slot, call.sentAt) {
 				voters.Add(call.slot)
