@@ -8,6 +8,7 @@ Older files use [older terms](../README.md).
 
 ## Reads, writes and repair
 
+- [Handoffs began up to a minute late](handoffs-wait-for-a-retry.md)
 - [An empty server never caught up on hard disks](catch-up-livelocks-on-hard-disks.md)
 - [Each restart during an outage examined the whole backlog again](restart-repeats-the-backlog.md)
 - [A late reply to a first piece counted as a suspension of the proxy](extended-deadline-fakes-a-suspension.md)

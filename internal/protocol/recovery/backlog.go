@@ -338,6 +338,10 @@ func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 	if s.isWaiting && (hasNewPeer || peers.needsHandoffs != previous.needsHandoffs || inheritsTurn) {
 		s.peersChanged = true
 	}
+	// Handoffs restore redundancy, so they do not wait for the next retry. An outage becomes long at most once in that many deadlines.
+	if peers.needsHandoffs && !previous.needsHandoffs {
+		s.nextRetry = now
+	}
 }
 
 // getFirstSlot returns the slot that goes first in this partition.

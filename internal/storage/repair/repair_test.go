@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -384,6 +385,23 @@ func testRestartDuringAnOutageRepeatsNoExamination(t *testing.T) {
 	c.start(holders[13])
 	c.waitForRepair()
 	c.checkObjects()
+}
+
+func TestLongOutageEndsTheDelayOfRetries(t *testing.T) {
+	// Retries are up to 12 deadlines apart, so the outage begins at three phases of that interval.
+	for _, phase := range []time.Duration{0, 4, 8} {
+		virtualtime.Run(t, strconv.Itoa(int(phase)), func(t *testing.T) {
+			c := startCluster(t, 1, testTiming)
+			holders := c.getHolders("b/any")
+			c.stop(holders[13])
+			c.putObjects("tile", 5)
+			time.Sleep((30 + phase) * c.timing.Deadline)
+			examinedCount := holders[0].service.GetStatus().Repair.ExaminedKeys
+			c.stop(holders[11], holders[12])
+			time.Sleep(16 * c.timing.Deadline)
+			require.Greater(t, holders[0].service.GetStatus().Repair.ExaminedKeys, examinedCount)
+		})
+	}
 }
 
 func TestLaggingVoterGetsWhatItMissed(t *testing.T) {
