@@ -40,7 +40,10 @@ func (f *fixture) reserveTags(nanos uint64) protocol.StateID {
 	f.writeVersion(1, newFragment(1, 10))
 	reserved := newState(1).ID
 	f.confirmState(reserved)
-	require.False(f.t, f.requireOK(addProposal(firstRead, nanos)).IsReserved, "the tag ceiling is still 0")
+	// The first proposal starts the write of the ceiling, which can end before that proposal is answered.
+	if f.requireOK(addProposal(firstRead, nanos)).IsReserved {
+		require.NotEmpty(f.t, f.GetStore().GetRecord("tag_ceiling"), "a reservation precedes its tag ceiling")
+	}
 	require.Eventually(f.t, func() bool { return f.requireOK(addProposal(firstRead, nanos)).IsReserved }, pollTimeout, pollInterval)
 	reserved.Metadata[protocol.RegisterTags].SetNanos(nanos)
 	return reserved
