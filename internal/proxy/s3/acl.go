@@ -91,7 +91,7 @@ func (r *request) hasPublicReadHeader() bool {
 
 // checkObjectACL accepts public-read only where it changes nothing, because objects store no ACL.
 func (s *Server) checkObjectACL(r *request, isPublicRead bool) error {
-	if isPublicRead && r.key != "" && !s.isAllowed(nil, r.bucket, policy.GetObject, r.key) {
+	if isPublicRead && r.key != "" && !s.isAllowed(caller{}, r.bucket, policy.GetObject, r.key) {
 		return s3err.NotImplemented.Errorf("the ACL public-read requires a bucket policy that grants s3:GetObject on key %.64q", r.key)
 	}
 	return nil

@@ -30,7 +30,11 @@ func (s *Server) createBucket(r *request) error {
 	}
 	bucket := catalog.Bucket{Name: r.bucketName, Created: r.now.UTC(), PublicRead: r.hasPublicReadHeader(), Tags: tags}
 	bucket.ID = rand.Text()[:bucketIDLength]
-	if err := s.ensureBucket(r.newChangeContext(), r.accessKey, bucket); err != nil {
+	// These settings would otherwise give a session that may only create buckets the effect of the calls that change them.
+	if bucket.PublicRead && !r.isAllowedBySession(bucket.Name, policy.PutBucketACL, "") || tags != "" && !r.isAllowedBySession(bucket.Name, policy.PutBucketTagging, "") {
+		return errAccessDenied
+	}
+	if err := s.ensureBucket(r.newChangeContext(), r.caller, bucket); err != nil {
 		return err
 	}
 	r.AddHeader("Location", "/"+r.bucketName)
@@ -38,8 +42,8 @@ func (s *Server) createBucket(r *request) error {
 }
 
 // ensureBucket creates bucket, or accepts an equivalent one.
-func (s *Server) ensureBucket(ctx context.Context, accessKey *catalog.AccessKey, bucket catalog.Bucket) (err error) {
-	if isAllowedByKey(accessKey, bucket.Name, policy.CreateBucket, "") {
+func (s *Server) ensureBucket(ctx context.Context, c caller, bucket catalog.Bucket) (err error) {
+	if c.hasPermission(bucket.Name, policy.CreateBucket, "") {
 		err = s.config.Catalog.CreateBucket(ctx, bucket)
 	} else {
 		_, err = s.config.Catalog.GetBucket(context.Background(), bucket.Name)
@@ -53,7 +57,7 @@ func (s *Server) ensureBucket(ctx context.Context, accessKey *catalog.AccessKey,
 		return convertCatalogError(err)
 	}
 	existing, err := s.getBucket(bucket.Name)
-	if err == nil && accessKey != nil && !accessKey.ReadOnly {
+	if err == nil && c.accessKey != nil && !c.accessKey.ReadOnly {
 		// The new revision makes a pending DeleteBucket probe its client again, which may have left before this request.
 		err = s.updateMarkedBucket(existing, func(*catalog.Bucket) {})
 	}
@@ -63,7 +67,7 @@ func (s *Server) ensureBucket(ctx context.Context, accessKey *catalog.AccessKey,
 		} else if err := catalog.CheckClient(ctx); err != nil {
 			return err
 		}
-		return s.ensureBucket(ctx, accessKey, bucket)
+		return s.ensureBucket(ctx, c, bucket)
 	}
 	// In DefaultRegion AWS accepts the repeated creation of a bucket. It would also reset the
 	// ACL; the request is refused instead if it would change anything.

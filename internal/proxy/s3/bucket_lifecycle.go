@@ -51,7 +51,7 @@ func (s *Server) deleteBucketLifecycle(r *request) error {
 
 // addExpirationHeader requires the permission to read tags, because the rule can reveal them.
 func (s *Server) addExpirationHeader(r *request, v *version) {
-	if r.bucket.Lifecycle == "" || !s.isAllowed(r.accessKey, r.bucket, policy.GetObjectTagging, r.key) {
+	if r.bucket.Lifecycle == "" || !s.isAllowed(r.caller, r.bucket, policy.GetObjectTagging, r.key) {
 		return
 	}
 	object := lifecycle.Object{Key: r.key, Size: v.size, TagQuery: v.tags.Query, Written: cmp.Or(v.storedTime, v.headers.LastModified)}

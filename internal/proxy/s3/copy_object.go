@@ -50,11 +50,12 @@ func (s *Server) parseCopySource(r *request) (source copySource, err error) {
 			return source, err
 		}
 	}
-	isAllowed := func(action policy.Action) bool { return s.isAllowed(r.accessKey, bucket, action, key) }
+	isAllowed := func(action policy.Action) bool { return s.isAllowed(r.caller, bucket, action, key) }
 	if !isAllowed(getReadAction(hasVersion)) {
 		return source, errAccessDenied
 	}
 	source = copySource{storeKey: bucket.FormatKey(key), canList: isAllowed(policy.ListBucket), canReadTags: isAllowed(policy.GetObjectTagging)}
+	source.canReadTags = source.canReadTags && r.isAllowedBySession(r.bucketName, policy.PutObjectTagging, r.key)
 	for _, header := range r.Headers {
 		if name, found := strings.CutPrefix(header.Name, "x-amz-copy-source-"); found {
 			source.preconditions.addHeader(name, header.Value)

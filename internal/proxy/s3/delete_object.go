@@ -140,7 +140,7 @@ func (s *Server) deleteTarget(r *request, target deleteTarget) error {
 			return err
 		}
 	}
-	if !s.isAllowed(r.accessKey, r.bucket, policy.DeleteObject, target.Key) {
+	if !s.isAllowed(r.caller, r.bucket, policy.DeleteObject, target.Key) {
 		return errAccessDenied
 	}
 	if len(target.ETag) == 0 {

@@ -117,7 +117,7 @@ func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, e
 func (s *Server) reportRead(r *request, result *object.Object, err error) error {
 	r.AddIntegerHeader("X-Ecstore-Backend-Requests", int64(result.BackendRequests))
 	// Only a caller who may list the key learns that it does not exist.
-	if errors.Is(err, object.ErrNotFound) && !s.isAllowed(r.accessKey, r.bucket, policy.ListBucket, r.key) {
+	if errors.Is(err, object.ErrNotFound) && !s.isAllowed(r.caller, r.bucket, policy.ListBucket, r.key) {
 		return errAccessDenied
 	}
 	return err

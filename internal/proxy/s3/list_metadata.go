@@ -56,10 +56,10 @@ func (s *Server) readTags(entries []object.ListEntry) ([]bool, error) {
 
 // addListedMetadata adds the headers and tags of v, as far as the caller may read them.
 func (s *Server) addListedMetadata(r *request, element *objectElement, key string, v *version) {
-	if s.isAllowed(r.accessKey, r.bucket, policy.GetObjectTagging, key) {
+	if s.isAllowed(r.caller, r.bucket, policy.GetObjectTagging, key) {
 		element.UserTags = v.tags.Query
 	}
-	if !s.isAllowed(r.accessKey, r.bucket, policy.GetObject, key) {
+	if !s.isAllowed(r.caller, r.bucket, policy.GetObject, key) {
 		return
 	}
 	element.UserMetadata = new(metadataElement)

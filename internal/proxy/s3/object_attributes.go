@@ -53,7 +53,7 @@ func (s *Server) getObjectAttributes(r *request) error {
 	if _, hasVersion := r.query.Lookup("versionId"); hasVersion {
 		action = policy.GetObjectVersionAttributes
 	}
-	if !s.isAllowed(r.accessKey, r.bucket, action, r.key) {
+	if !s.isAllowed(r.caller, r.bucket, action, r.key) {
 		return errAccessDenied
 	}
 	selection, err := r.parseAttributeSelection()

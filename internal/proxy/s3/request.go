@@ -42,8 +42,7 @@ type request struct {
 	query                 uri.Query
 
 	signature sigv4.Signature
-	// accessKey is nil for an anonymous request.
-	accessKey *catalog.AccessKey
+	caller
 	// bucket is not nil in the handler of an operation on an existing bucket.
 	bucket *catalog.Bucket
 	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.

@@ -75,7 +75,7 @@ func newETagCondition(name, etags string) (*object.Condition, error) {
 // admitCondition fails unless the cluster supports conditions, and the caller may learn what their
 // outcome shows: whether key exists, and its ETag.
 func (s *Server) admitCondition(r *request, key string) error {
-	if !s.isAllowed(r.accessKey, r.bucket, policy.GetObject, key) || !s.isAllowed(r.accessKey, r.bucket, policy.ListBucket, key) {
+	if !s.isAllowed(r.caller, r.bucket, policy.GetObject, key) || !s.isAllowed(r.caller, r.bucket, policy.ListBucket, key) {
 		return errAccessDenied
 	}
 	return nil

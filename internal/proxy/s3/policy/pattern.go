@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"ecstore/internal/s3api/s3err"
 )
@@ -39,6 +40,18 @@ func (s patternSet) matchSubject(subject string) bool {
 	return slices.Contains(s.literals, subject) ||
 		slices.ContainsFunc(s.prefixes, func(prefix string) bool { return strings.HasPrefix(subject, prefix) }) ||
 		s.wildcards != nil && s.wildcards.matchSubject(subject)
+}
+
+// matchAll reports whether subject matches every one of conditions.
+func matchAll(conditions []patternSet, subject string) bool {
+	return !slices.ContainsFunc(conditions, func(condition patternSet) bool { return !condition.matchSubject(subject) })
+}
+
+func (s patternSet) getAutomatonSize() int {
+	if s.wildcards == nil {
+		return 0
+	}
+	return cap(s.wildcards.words) * int(unsafe.Sizeof(stateWord{}))
 }
 
 // automaton is a bit-parallel NFA (Shift-And) with one state per byte of its patterns. Each byte of a

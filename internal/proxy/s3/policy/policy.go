@@ -1,5 +1,5 @@
-// Package policy evaluates the subset of bucket policies that grants read access to everyone.
-// Parse refuses every other policy, so no statement is ever ignored.
+// Package policy evaluates the bucket policies that grant read access to everyone, and the session policies
+// that restrict temporary credentials. It refuses every policy that it does not support, so no statement is ever ignored.
 package policy
 
 import (
@@ -29,9 +29,8 @@ type grant struct {
 // Allows reports whether everyone may perform any of actions on subject. It evaluates each pattern of
 // the document at most once.
 func (p *Policy) Allows(actions Action, subject string) bool {
-	isViolated := func(condition patternSet) bool { return !condition.matchSubject(subject) }
 	for _, grant := range p.grants {
-		if grant.actions&actions != 0 && !slices.ContainsFunc(grant.conditions, isViolated) {
+		if grant.actions&actions != 0 && matchAll(grant.conditions, subject) {
 			return true
 		}
 	}
@@ -69,8 +68,7 @@ type statement struct {
 	NotPrincipal, NotAction, NotResource json.RawMessage
 }
 
-// Parse returns a MalformedPolicy or NotImplemented error unless it supports all of document.
-func Parse(bucketName, document string) (*Policy, error) {
+func parseStatements(document string) ([]statement, error) {
 	var parsed struct {
 		Version, ID string
 		Statement   list[statement]
@@ -84,8 +82,17 @@ func Parse(bucketName, document string) (*Policy, error) {
 	if len(parsed.Statement) == 0 {
 		return nil, s3err.MalformedPolicy.Errorf("the policy has no Statement")
 	}
+	return parsed.Statement, nil
+}
+
+// Parse returns a MalformedPolicy or NotImplemented error unless it supports all of document.
+func Parse(bucketName, document string) (*Policy, error) {
+	statements, err := parseStatements(document)
+	if err != nil {
+		return nil, err
+	}
 	policy := &Policy{}
-	for _, statement := range parsed.Statement {
+	for _, statement := range statements {
 		grants, err := statement.compileGrants(bucketName)
 		if err != nil {
 			return nil, err
@@ -123,7 +130,7 @@ func (s *statement) compileGrants(bucketName string) ([]grant, error) {
 	}
 	var actions Action
 	for _, name := range s.Action {
-		action := grantableActions[strings.ToLower(name)]
+		action := actionsByName[strings.ToLower(name)] & publicActions
 		if action == 0 {
 			return nil, s3err.NotImplemented.Errorf("Action %.64q is not supported; a policy can only grant reads", name)
 		}
@@ -150,7 +157,7 @@ func (s *statement) compileGrants(bucketName string) ([]grant, error) {
 }
 
 func (s *statement) compileResources(bucketName string) (coversBucket bool, keyPatterns []string, err error) {
-	bucketARN := "arn:aws:s3:::" + bucketName
+	bucketARN := resourcePrefix + bucketName
 	for _, resource := range s.Resource {
 		pattern, isObject := strings.CutPrefix(resource, bucketARN+"/")
 		switch {
