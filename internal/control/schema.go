@@ -69,6 +69,8 @@ const (
 	ActionKey = "/v1/operator-action"
 	// PendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
 	PendingVotesKey = "/v1/pending-votes"
+	// FeedRestartKey exists from the acceptance of a loss until the change feeds have restarted, from cluster version 4 on.
+	FeedRestartKey = "/v1/feed-restart"
 	// OutboxPrefix holds the entries that have a number and are not in the catalog's log yet.
 	OutboxPrefix = "/v1/catalog-outbox/"
 	// ReachabilityRequestKey is written to make every proxy ping the storage servers.

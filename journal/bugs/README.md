@@ -304,6 +304,7 @@ Older files use [older terms](../README.md).
 - [An accepted loss stopped every change feed](accepted-loss-stops-the-feeds.md)
 - [A new consumer of a busy feed got 410 at once](oldest-cursor-expires-at-once.md)
 - [A fast clock left watermarks in the future, and a new consumer had no lag](feed-watermarks.md)
+- [A tag update hid a late PUT from the change feed](tag-update-hides-a-late-put.md)
 - [`mc` took one key for another, and a misspelled filter selected every key](notification-keys-and-filters.md)
 
 ## `ecstore copy`

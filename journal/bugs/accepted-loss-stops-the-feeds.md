@@ -10,6 +10,7 @@ A key that the loss had returned to an earlier state also had no event.
 because a deleted one would restart its consumer without an error. Each owner lists the start of its logs once an hour, and deletes the segments of earlier ones, which used to stay until the feed ended.
 The cost is that all consumers must synchronize again, and one listing per shard and feed in an hour.
 
-**What remains.** If the command is interrupted after the partitions take writes, and no record of a feed is unreadable, its repetition does not know of the loss and expires no cursor.
+**A second bug.** If the command was interrupted after the partitions took writes, and no record of a feed was unreadable, its repetition did not know of the loss and expired no cursor.
+The command now writes an etcd key before it accepts anything, and deletes that key after the checkpoints.
 
-**Tests:** `TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed` and `TestSegmentsOfALostCheckpointAreDeleted`.
+**Tests:** `TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed`, `TestRepetitionOfAnInterruptedAcceptLossExpiresTheCursors` and `TestSegmentsOfALostCheckpointAreDeleted`.

@@ -8,8 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/security"
+	"ecstore/internal/control"
+	"ecstore/internal/control/operator"
+	"ecstore/internal/protocol"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/tools/devcluster"
 	"ecstore/internal/tools/devcluster/devclustertest"
 	"ecstore/internal/tools/feedclient"
 )
@@ -55,6 +60,34 @@ func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 		return err == nil && len(page.Events) > 0 && page.Events[len(page.Events)-1].Key == "new" && !page.Watermark.IsZero()
 	})
 	require.Empty(t, h.listLostRecords())
+}
+
+// After the interruption the partitions take writes and all records are readable, so the servers show no loss.
+func TestRepetitionOfAnInterruptedAcceptLossExpiresTheCursors(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "8"}}), "tiles")
+	require.NoError(t, h.feed.Enable(t.Context(), 0))
+	start, err := h.feed.ReadPage(t.Context(), feedapi.CursorNow, "", 0)
+	require.NoError(t, err)
+
+	config, err := devcluster.ReadConfig(h.Directory)
+	require.NoError(t, err)
+	credentials, err := security.LoadCredentials(config.GetSecretFile())
+	require.NoError(t, err)
+	interrupted, err := operator.New(control.Access{Endpoints: config.GetControlEndpoints(), TLS: credentials.NewClientTLSConfig(), Credentials: credentials})
+	require.NoError(t, err)
+	defer interrupted.Close()
+	h.RunCommand("repair", "status", "--wait")
+	require.NoError(t, interrupted.AcceptLoss(t.Context(), credentials, &operator.Loss{Partitions: []protocol.PartitionID{0}}))
+
+	require.Contains(t, h.RunCommand("repair", "accept-loss", "--yes"), "No partition is blocked")
+	h.WaitUntil("the cursor has expired", func() bool {
+		_, err := h.feed.ReadPage(t.Context(), start.Cursor, "", 0)
+		return feedclient.HasCode(err, s3err.CursorExpired)
+	})
+	pending, err := interrupted.ReadKeys(t.Context(), control.FeedRestartKey)
+	require.NoError(t, err)
+	require.Zero(t, pending.Count, "each further run would expire the cursors again")
 }
 
 // listLostRecords returns the unreadable keys that are not objects.

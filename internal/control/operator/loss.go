@@ -141,6 +141,9 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 	if err := o.HoldReplay(ctx, loss); err != nil {
 		return err
 	}
+	if err := o.requireFeedRestart(ctx, loss); err != nil {
+		return err
+	}
 	if err := o.abandonSilentServers(ctx, credentials, loss); err != nil {
 		return err
 	}

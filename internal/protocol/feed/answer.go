@@ -26,6 +26,8 @@ const (
 type Server interface {
 	Now() protocol.Instant
 	GetPosition() protocol.Position
+	// GetContentSequence returns a sequence of this boot since which the confirmed state of key has changed at most in its tags.
+	GetContentSequence(key string) uint64
 	// GetHost returns nil for a partition that the map lacks.
 	GetHost(protocol.PartitionID) recovery.LocalHost
 	// FindUnstoredAssignment returns the assignment with protocol.Assignment.MustForward, or nil.
@@ -43,7 +45,7 @@ func AnswerRequest(server Server, request *Request) *Reply {
 			host.GetMemory().HoldTombstones(hold.Released, hold.Progress, now)
 		}
 	}
-	a := answer{server: server, prefixes: request.Prefixes, listingEnd: now + maxListingTime}
+	a := answer{server: server, boot: server.GetPosition().Boot, prefixes: request.Prefixes, listingEnd: now + maxListingTime}
 	reply := &Reply{Partitions: make([]PartitionReply, len(request.Partitions))}
 	for index := range request.Partitions {
 		reply.Partitions[index] = a.answerPartition(&request.Partitions[index])
@@ -55,6 +57,7 @@ func AnswerRequest(server Server, request *Request) *Reply {
 // answer holds the limits that the partitions of one Request share.
 type answer struct {
 	server      Server
+	boot        protocol.BootID
 	prefixes    []string
 	listingEnd  time.Duration
 	listedBytes int
@@ -108,7 +111,7 @@ func (a *answer) reportKeys(host recovery.LocalHost, request *PartitionRequest, 
 		if err != nil {
 			return err
 		}
-		reply.addEntry(key, &state)
+		a.addEntry(reply, key, &state)
 	}
 	if request.Limit == 0 {
 		return nil
@@ -175,7 +178,7 @@ func (a *answer) continueListing(host recovery.LocalHost, l *listing, limit int,
 			}
 			l.sequence = min(record.Sequence, position)
 			if (l.matches == nil || l.matches(&record.KeyState)) && HasPrefix(a.prefixes, record.Key) {
-				reply.addEntry(record.Key, &record.KeyState)
+				a.addEntry(reply, record.Key, &record.KeyState)
 				entryCount++
 				keyBytes += len(record.Key)
 				a.listedBytes += entryBytes + len(record.Key)
@@ -194,15 +197,19 @@ func HasPrefix(prefixes []string, key string) bool {
 	return isEqual || index > 0 && strings.HasPrefix(key, prefixes[index-1])
 }
 
-func (r *PartitionReply) addEntry(key string, k *protocol.KeyState) {
+func (a *answer) addEntry(reply *PartitionReply, key string, k *protocol.KeyState) {
 	isAbstention := k.Abstention != protocol.ReplicaVoter && !mutation.IsDisabled("a feed reads a key on which a source abstains")
 	if k.State.Marker == nil && !isAbstention {
 		return
 	}
 	isChanging := k.Consensus.IsOpen() || k.Consensus != nil && !k.Consensus.Reserved.IsZero() ||
 		slices.ContainsFunc(k.Fragments, func(f protocol.Fragment) bool { return f.Timestamp.IsZero() })
-	r.Entries = append(r.Entries, Entry{
+	entry := Entry{
 		Key: key, Summary: summarizeState(&k.State), IsConfirmed: k.Confirmed == k.State.ID && !isAbstention,
 		IsAbstention: isAbstention, IsChanging: isChanging,
-	})
+	}
+	if content := k.State.ID.WithoutTags(); content != k.State.ID && content == k.Confirmed.WithoutTags() {
+		entry.ContentPosition = protocol.Position{Boot: a.boot, Sequence: a.server.GetContentSequence(key)}
+	}
+	reply.Entries = append(reply.Entries, entry)
 }

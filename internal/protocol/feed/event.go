@@ -3,7 +3,6 @@ package feed
 import (
 	"encoding/binary"
 	"math/bits"
-	"time"
 
 	"ecstore/internal/protocol"
 )
@@ -30,35 +29,21 @@ type Event struct {
 	Summary
 }
 
-// minTaggedVersionAge is the time by which a version must precede the watermark to count as logged. It
-// exceeds the time that repair takes to commit a failed write.
-const minTaggedVersionAge = time.Minute
-
-// classifyState returns KindCreated unless the rest of the state is known to be logged, because a tag update in the same
-// round would otherwise hide a PUT.
-func (r *Reader) classifyState(key string, state *Summary, watermarkNanos uint64) Kind {
-	if state.IsDeleted {
-		return KindDeleted
-	}
-	content := removeTags(state.ID)
-	isContentLogged, isKnown := r.logged.hasContent(key, &content)
-	if !isKnown && watermarkNanos != 0 {
-		// Both differences are within one clock, the servers' or this process's, so an offset between the two has no effect.
-		ageAtUpdate := time.Duration(state.ID.Metadata[protocol.RegisterTags].Nanos() - GetChangeNanos(&content))
-		isContentLogged = ageAtUpdate > max(time.Duration(r.host.GetWallNanos()-watermarkNanos), 0)+minTaggedVersionAge
-	}
+// classifyState returns KindCreated unless the content of the state is known to be logged, because a tag update in the same
+// round would otherwise hide a PUT. The age of the content proves nothing, since a failed PUT can take effect at any time.
+func (r *Reader) classifyState(k *keyVotes) Kind {
+	state := &k.committed
+	content := state.ID.WithoutTags()
+	isContentLogged := k.loggedContent == content || r.logged.hasContent(k.key, &content)
 	switch {
-	case !isContentLogged:
+	case state.IsDeleted:
+		return KindDeleted
+	case !isContentLogged || state.ID == content:
 		return KindCreated
 	case state.HasTags:
 		return KindTagged
 	}
 	return KindUntagged
-}
-
-func removeTags(id protocol.StateID) protocol.StateID {
-	id.Metadata[protocol.RegisterTags] = protocol.MetadataTimestamp{}
-	return id
 }
 
 // GetChangeNanos returns the time of the latest change in id.

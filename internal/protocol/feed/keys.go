@@ -22,6 +22,8 @@ type keyVotes struct {
 	// committed merges the confirmed reports, and the result of a read.
 	committed                 Summary
 	hasAbstention, isChanging bool
+	// loggedContent is a state without tags that a source had confirmed at its cursor in the checkpoint, or zero.
+	loggedContent protocol.StateID
 	// isCurrent says that committed was current during the round.
 	isCurrent bool
 	// isLogged says that the feed already has newest.
@@ -101,6 +103,7 @@ func (p *partitionRound) addReply(slot protocol.Slot, reply *PartitionReply, isL
 	if p.keyIndexes == nil && len(reply.Entries) > 0 {
 		p.keyIndexes, p.keys = make(map[string]int, len(reply.Entries)), slices.Grow(p.keys, len(reply.Entries))
 	}
+	cursor := p.Cursors.Positions[p.assignment.Nodes[slot]]
 	for index := range reply.Entries {
 		entry := &reply.Entries[index]
 		keyIndex, exists := p.keyIndexes[entry.Key]
@@ -108,7 +111,12 @@ func (p *partitionRound) addReply(slot protocol.Slot, reply *PartitionReply, isL
 			keyIndex = len(p.keys)
 			p.keyIndexes[entry.Key], p.keys = keyIndex, append(p.keys, keyVotes{key: entry.Key})
 		}
-		p.keys[keyIndex].addEntry(slot, entry, isListed)
+		k := &p.keys[keyIndex]
+		k.addEntry(slot, entry, isListed)
+		precedesCheckpoint := entry.ContentPosition.Boot == cursor.Boot && entry.ContentPosition.Sequence <= cursor.Sequence
+		if entry.ContentPosition.Boot != 0 && (precedesCheckpoint || mutation.IsDisabled("a tag event needs content that was confirmed before the checkpoint")) {
+			k.loggedContent = entry.ID.WithoutTags()
+		}
 	}
 }
 
@@ -179,7 +187,7 @@ func (r *Reader) addEvents(round *Round, p *partitionRound) {
 		if !k.isCurrent {
 			p.isIncomplete = p.isIncomplete || !mutation.IsDisabled("a failed read stops the checkpoint of a feed")
 		} else if !k.committed.ID.Version.IsZero() && !r.logged.hasState(k.key, &k.committed.ID) {
-			round.Events = append(round.Events, Event{Key: k.key, Kind: r.classifyState(k.key, &k.committed, p.WatermarkNanos), Summary: k.committed})
+			round.Events = append(round.Events, Event{Key: k.key, Kind: r.classifyState(k), Summary: k.committed})
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // remember 8 to 16 s in about 20 MB.
 const (
 	maxGenerationKeys = 14_000
-	maxGenerationAge  = 2 * minTaggedVersionAge
+	maxGenerationAge  = 2 * time.Minute
 )
 
 // loggedStates remembers the latest event of the recently changed keys. A server lists a key again after each step of a
@@ -33,7 +33,7 @@ func (l *loggedStates) addState(key string, id *protocol.StateID, uptime time.Du
 	if l.current == nil || len(l.current) >= maxGenerationKeys || uptime >= l.generationEnd {
 		l.previous, l.current, l.generationEnd = l.current, map[uint64]loggedState{}, uptime+maxGenerationAge
 	}
-	l.current[maphash.String(l.seed, key)] = loggedState{maphash.Comparable(l.seed, *id), maphash.Comparable(l.seed, removeTags(*id))}
+	l.current[maphash.String(l.seed, key)] = loggedState{maphash.Comparable(l.seed, *id), maphash.Comparable(l.seed, id.WithoutTags())}
 }
 
 func (l *loggedStates) findState(key string) (_ loggedState, exists bool) {
@@ -51,8 +51,8 @@ func (l *loggedStates) hasState(key string, id *protocol.StateID) bool {
 	return exists && logged.state == maphash.Comparable(l.seed, *id)
 }
 
-// hasContent is hasState for a state without tags. isKnown is false if no event of key is remembered.
-func (l *loggedStates) hasContent(key string, content *protocol.StateID) (isEqual, isKnown bool) {
-	logged, isKnown := l.findState(key)
-	return isKnown && logged.content == maphash.Comparable(l.seed, *content), isKnown
+// hasContent is hasState for a state without tags.
+func (l *loggedStates) hasContent(key string, content *protocol.StateID) bool {
+	logged, exists := l.findState(key)
+	return exists && logged.content == maphash.Comparable(l.seed, *content)
 }

@@ -108,4 +108,7 @@ type Entry struct {
 	IsAbstention bool
 	// IsChanging says that a change is in progress, so the record was probably listed for that and not for its state.
 	IsChanging bool
+	// ContentPosition is one at which the server had confirmed the state, apart from its tags. It is zero if the server has not
+	// confirmed that much, or if the tags have never been updated.
+	ContentPosition protocol.Position
 }

@@ -113,7 +113,7 @@ func (s *Server) getChanges(r *request) error {
 			if rule == nil {
 				return nil
 			}
-			event.Rule = rule.ID
+			event.Rule = rule.ID.Value
 		}
 		return event
 	}

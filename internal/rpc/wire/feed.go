@@ -73,6 +73,7 @@ const (
 	feedEntryIsConfirmed
 	feedEntryIsAbstention
 	feedEntryIsChanging
+	feedEntryHasContentPosition
 	feedEntryFlags = 1<<iota - 1
 )
 
@@ -90,7 +91,11 @@ func AppendFeedReply(buffer []byte, reply *feed.Reply) []byte {
 		for entryIndex := range p.Entries {
 			e := &p.Entries[entryIndex]
 			buffer = AppendStateID(codec.AppendString(buffer, e.Key), &e.ID)
-			buffer = append(buffer, codec.PackFlags(e.IsDeleted, e.HasTags, e.IsConfirmed, e.IsAbstention, e.IsChanging))
+			hasContentPosition := e.ContentPosition.Boot != 0
+			buffer = append(buffer, codec.PackFlags(e.IsDeleted, e.HasTags, e.IsConfirmed, e.IsAbstention, e.IsChanging, hasContentPosition))
+			if hasContentPosition {
+				buffer = AppendPosition(buffer, e.ContentPosition)
+			}
 			buffer = codec.AppendString(codec.AppendUvarint(buffer, uint64(e.Size)), e.Attributes)
 		}
 	}
@@ -128,5 +133,8 @@ func (r *Reader) readFeedEntry(e *feed.Entry) {
 	flags := r.ReadEnum("entry_flags", feedEntryFlags)
 	e.IsDeleted, e.HasTags, e.IsConfirmed = flags&feedEntryIsDeleted != 0, flags&feedEntryHasTags != 0, flags&feedEntryIsConfirmed != 0
 	e.IsAbstention, e.IsChanging = flags&feedEntryIsAbstention != 0, flags&feedEntryIsChanging != 0
+	if flags&feedEntryHasContentPosition != 0 {
+		e.ContentPosition = r.ReadPosition()
+	}
 	e.Size, e.Attributes = r.ReadSize(), r.ReadString(MaxValueLength)
 }

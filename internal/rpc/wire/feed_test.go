@@ -25,7 +25,7 @@ func buildFeedMessages() (*feed.Request, *feed.Reply) {
 	reply := &feed.Reply{Position: resume.Cursor, Partitions: []feed.PartitionReply{
 		{Epoch: 3, Reclaimed: protocol.NewDataTimestamp(1), ReclaimWatermark: protocol.NewDataTimestamp(2), More: true, Next: resume, Entries: []feed.Entry{
 			{Key: "a/1", Summary: feed.Summary{ID: id, HasTags: true, Size: 1 << 40, Attributes: "etag"}, IsConfirmed: true},
-			{Key: "a/2", Summary: feed.Summary{ID: id, IsDeleted: true}, IsChanging: true},
+			{Key: "a/2", Summary: feed.Summary{ID: id, IsDeleted: true}, IsChanging: true, ContentPosition: protocol.Position{Boot: 7, Sequence: 9}},
 			{Key: "a/3", IsAbstention: true},
 		}},
 		{Epoch: 3, Assignment: assignment, Suitability: feed.SuitabilityNone},

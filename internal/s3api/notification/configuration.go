@@ -32,27 +32,26 @@ type Configuration struct {
 
 // Rule sends the events that match it to the target that Queue names.
 type Rule struct {
-	ID          string `xml:"Id"`
-	Queue       string
-	Events      []string   `xml:"Event"`
-	KeyFilter   *keyFilter `xml:",omitempty"`
-	Unsupported []xml.Name `xml:",any"`
+	ID          xmlinput.Single[string] `xml:"Id"`
+	Queue       xmlinput.Single[string]
+	Events      []string                   `xml:"Event"`
+	KeyFilter   xmlinput.Single[keyFilter] `xml:"Filter"`
+	Unsupported []xml.Name                 `xml:",any"`
 
 	target string
 	filter Filter
 }
 
 type keyFilter struct {
-	XMLName xml.Name `xml:"Filter"`
-	S3Key   struct {
+	S3Key xmlinput.Single[struct {
 		FilterRule  []filterRule
 		Unsupported []xml.Name `xml:",any"`
-	}
+	}]
 	Unsupported []xml.Name `xml:",any"`
 }
 
 type filterRule struct {
-	Name, Value string
+	Name, Value xmlinput.Single[string]
 	Unsupported []xml.Name `xml:",any"`
 }
 
@@ -97,11 +96,11 @@ func Parse(document string) (*Configuration, error) {
 	}
 	for index := range c.Rules {
 		rule := &c.Rules[index]
-		if rule.ID == "" {
-			rule.ID = rand.Text()
+		if rule.ID.Value == "" {
+			rule.ID = xmlinput.Single[string]{Value: rand.Text(), IsPresent: true}
 		}
-		if len(rule.ID) > maxRuleIDLength || slices.ContainsFunc(c.Rules[:index], func(other Rule) bool { return other.ID == rule.ID }) {
-			return nil, s3err.InvalidArgument.Errorf("rule ID %.64q is repeated or exceeds %d bytes", rule.ID, maxRuleIDLength)
+		if len(rule.ID.Value) > maxRuleIDLength || slices.ContainsFunc(c.Rules[:index], func(other Rule) bool { return other.ID == rule.ID }) {
+			return nil, s3err.InvalidArgument.Errorf("rule ID %.64q is repeated or exceeds %d bytes", rule.ID.Value, maxRuleIDLength)
 		}
 		if err := rule.compile(); err != nil {
 			return nil, err
@@ -111,13 +110,13 @@ func Parse(document string) (*Configuration, error) {
 }
 
 func (r *Rule) compile() error {
-	fields := strings.Split(r.Queue, ":")
-	if len(fields) != 6 || !strings.HasPrefix(r.Queue, "arn:ecstore:sqs:") || !feedapi.IsValidName(fields[5]) {
-		return s3err.InvalidArgument.Errorf("Queue %.128q is not arn:ecstore:sqs:::NAME, with a NAME of %s", r.Queue, feedapi.NameRule)
+	fields := strings.Split(r.Queue.Value, ":")
+	if len(fields) != 6 || !strings.HasPrefix(r.Queue.Value, "arn:ecstore:sqs:") || !feedapi.IsValidName(fields[5]) {
+		return s3err.InvalidArgument.Errorf("Queue %.128q is not arn:ecstore:sqs:::NAME, with a NAME of %s", r.Queue.Value, feedapi.NameRule)
 	}
 	r.target = fields[5]
 	if len(r.Events) == 0 {
-		return s3err.InvalidArgument.Errorf("the rule for Queue %q has no Event", r.Queue)
+		return s3err.InvalidArgument.Errorf("the rule for Queue %q has no Event", r.Queue.Value)
 	}
 	for _, name := range r.Events {
 		types := FindTypes(name)
@@ -127,29 +126,26 @@ func (r *Rule) compile() error {
 		}
 		r.filter.Types = append(r.filter.Types, types...)
 	}
-	if r.KeyFilter == nil {
-		return rejectElements(r.Unsupported)
-	}
 	if err := r.compileKeyFilter(); err != nil {
 		return err
 	}
-	return rejectElements(slices.Concat(r.Unsupported, r.KeyFilter.Unsupported, r.KeyFilter.S3Key.Unsupported))
+	return rejectElements(slices.Concat(r.Unsupported, r.KeyFilter.Value.Unsupported, r.KeyFilter.Value.S3Key.Value.Unsupported))
 }
 
 func (r *Rule) compileKeyFilter() error {
 	unset := map[string]*string{"prefix": &r.filter.Prefix, "suffix": &r.filter.Suffix}
-	for _, rule := range r.KeyFilter.S3Key.FilterRule {
+	for _, rule := range r.KeyFilter.Value.S3Key.Value.FilterRule {
 		if err := rejectElements(rule.Unsupported); err != nil {
 			return err
 		}
-		name := strings.ToLower(rule.Name)
+		name := strings.ToLower(rule.Name.Value)
 		if unset[name] == nil {
-			return s3err.InvalidArgument.Errorf("FilterRule %.64q is repeated, or is neither prefix nor suffix", rule.Name)
+			return s3err.InvalidArgument.Errorf("FilterRule %.64q is repeated, or is neither prefix nor suffix", rule.Name.Value)
 		}
-		if len(rule.Value) > maxFilterLength {
-			return s3err.InvalidArgument.Errorf("the value of FilterRule %q exceeds %d bytes", rule.Name, maxFilterLength)
+		if len(rule.Value.Value) > maxFilterLength {
+			return s3err.InvalidArgument.Errorf("the value of FilterRule %q exceeds %d bytes", rule.Name.Value, maxFilterLength)
 		}
-		*unset[name] = rule.Value
+		*unset[name] = rule.Value.Value
 		delete(unset, name)
 	}
 	return nil

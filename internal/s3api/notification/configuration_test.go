@@ -37,7 +37,7 @@ func TestRulesSelectEventsAfterARoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	c, err := Parse(document)
 	require.NoError(t, err)
-	require.NotEmpty(t, parsed.Rules[2].ID)
+	require.NotEmpty(t, parsed.Rules[2].ID.Value)
 	for _, test := range []struct {
 		target, key  string
 		eventType    feedapi.EventType
@@ -46,11 +46,11 @@ func TestRulesSelectEventsAfterARoundTrip(t *testing.T) {
 		{"cdn", "a & b/0.png", feedapi.TypeCreated, "tiles"}, {"cdn", "a & b/0.png", feedapi.TypeDeleted, "tiles"},
 		{"cdn", "a & b/0.json", feedapi.TypeCreated, ""}, {"cdn", "c/0.png", feedapi.TypeCreated, ""},
 		{"cdn", "c", feedapi.TypeTagged, "tags"}, {"cdn", "c", feedapi.TypeUntagged, "tags"},
-		{"backup", "c", feedapi.TypeCreated, parsed.Rules[2].ID}, {"backup", "c", feedapi.TypeDeleted, ""}, {"other", "c", feedapi.TypeCreated, ""},
+		{"backup", "c", feedapi.TypeCreated, parsed.Rules[2].ID.Value}, {"backup", "c", feedapi.TypeDeleted, ""}, {"other", "c", feedapi.TypeCreated, ""},
 	} {
 		actualRule := ""
 		if rule := c.FindRule(test.target, &feedapi.Event{Key: test.key, Type: test.eventType}); rule != nil {
-			actualRule = rule.ID
+			actualRule = rule.ID.Value
 		}
 		require.Equal(t, test.expectedRule, actualRule, test)
 	}
@@ -63,13 +63,18 @@ func TestUnsupportedDocumentsAreRefusedWithTheirCause(t *testing.T) {
 		formatDocument("<Queue>arn:aws:sqs:us-east-1:1:cdn</Queue>" + created):                              "is not arn:ecstore:sqs:::NAME",
 		formatDocument("<Queue>arn:ecstore:sqs:::a/b</Queue>" + created):                                    "is not arn:ecstore:sqs:::NAME",
 		formatDocument(queue + created + strings.ReplaceAll(formatFilter("prefix", "a"), "Value", "value")): `"value" is not expected`,
-		formatDocument(queue): "has no Event",
-		formatDocument(queue + "<Event>s3:ObjectCreated:Copy</Event>"):               `"s3:ObjectCreated:Copy" is not supported`,
-		formatDocument(queue + created + formatFilter("prefix", "a", "Prefix", "b")): "is repeated",
-		formatDocument(queue + created + formatFilter("infix", "a")):                 "neither prefix nor suffix",
-		formatDocument(queue + created + "<Filter><Prefix>a</Prefix></Filter>"):      `"Prefix" is not expected`,
-		formatDocument(queue + created + "<Prefix>a</Prefix>"):                       `"Prefix" is not expected`,
-		formatDocument("<Id>a</Id>"+queue+created, "<Id>a</Id>"+queue+created):       `ID "a" is repeated`,
+		formatDocument(queue):                                    "has no Event",
+		formatDocument(queue + queue + created):                  "Queue is repeated",
+		formatDocument("<Id>a</Id><Id>b</Id>" + queue + created): "Id is repeated",
+		formatDocument(queue + created + formatFilter("prefix", "a") + formatFilter("suffix", "b")): "Filter is repeated",
+		formatDocument(queue + created + formatFilter("prefix", "a</Value><Value>b")):               "Value is repeated",
+		formatDocument(queue + created + formatFilter("prefix</Name><Name>suffix", "a")):            "Name is repeated",
+		formatDocument(queue + "<Event>s3:ObjectCreated:Copy</Event>"):                              `"s3:ObjectCreated:Copy" is not supported`,
+		formatDocument(queue + created + formatFilter("prefix", "a", "Prefix", "b")):                "is repeated",
+		formatDocument(queue + created + formatFilter("infix", "a")):                                "neither prefix nor suffix",
+		formatDocument(queue + created + "<Filter><Prefix>a</Prefix></Filter>"):                     `"Prefix" is not expected`,
+		formatDocument(queue + created + "<Prefix>a</Prefix>"):                                      `"Prefix" is not expected`,
+		formatDocument("<Id>a</Id>"+queue+created, "<Id>a</Id>"+queue+created):                      `ID "a" is repeated`,
 	} {
 		_, err := Parse(document)
 		require.ErrorContains(t, err, expected, document)

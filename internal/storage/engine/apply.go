@@ -63,6 +63,10 @@ func (s *Store) applyMutation(e *entry, partition protocol.PartitionID, mutation
 // changeState is the only function that changes the protocol state of a key. change modifies e.state as KeyState.Apply does.
 func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.Duration, change func(retired []protocol.Fragment) ([]protocol.Fragment, bool)) (isChanged bool) {
 	before, usageBefore, previous := e.summary, getObjectUsage(e.state.State.Marker), getStateReferences(&e.state.State)
+	var confirmedContent protocol.StateID
+	if s.contentSequences != nil {
+		confirmedContent = e.state.Confirmed.WithoutTags()
+	}
 	retired, changed := change(s.retiredBuffer[:0])
 	if getStateReferences(&e.state.State) != previous {
 		e.memory.Adopt(&e.state.State)
@@ -75,6 +79,9 @@ func (s *Store) changeState(e *entry, partition protocol.PartitionID, now time.D
 	}
 	e.compactFragments()
 	s.sequence++
+	if s.contentSequences != nil && e.state.Confirmed.WithoutTags() != confirmedContent {
+		*s.contentSequences.getSlot(e.key.Name) = s.sequence
+	}
 	e.summary, e.digest = statelog.SummarizeState(&e.state, partition, s.sequence), 0
 	s.checkpointer.markEntryDirty(e, s.cache.measureEntry(e))
 	s.recordChange(e, &before, usageBefore)

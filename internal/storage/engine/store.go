@@ -86,6 +86,8 @@ type appliedState struct {
 	named     map[string][]byte
 	blobs     map[logrecord.BlobID]*blob
 	releases  map[logrecord.BlobID]release
+	// contentSequences is nil until a change feed reads the store. It is not stored.
+	contentSequences *contentSequences
 	// retiredBuffer is scratch space for changeState.
 	retiredBuffer []protocol.Fragment
 }

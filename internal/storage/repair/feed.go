@@ -25,6 +25,7 @@ func (s *Service) handleFeed(call rpc.Call, payload []byte) {
 	s.servePeer(background.Task{Class: background.ClassFeed}, s.Timing.GetReplyTimeout(), func(context.Context) {
 		processor := s.scheduler.NewProcessor(background.CPUPriorityCatchUp)
 		defer processor.Release()
+		s.store.TrackContentSequences()
 		reply, entryCount := feed.AnswerRequest(feedServer{s, processor}, request), 0
 		for index := range reply.Partitions {
 			entries := reply.Partitions[index].Entries
@@ -50,6 +51,10 @@ type feedServer struct {
 func (s feedServer) Now() protocol.Instant { return s.Server.Now() }
 
 func (s feedServer) GetPosition() protocol.Position { return s.getPosition() }
+
+func (s feedServer) GetContentSequence(key string) uint64 {
+	return uint64(s.store.GetContentSequence(key))
+}
 
 func (s feedServer) GetHost(id protocol.PartitionID) recovery.LocalHost {
 	if s.checkPartition(id) != nil {

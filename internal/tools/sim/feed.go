@@ -173,6 +173,10 @@ func (l *feedLog) appendSegment(round *feed.Round) {
 		if !event.IsDeleted && event.Size != int64(getRequestID(event.ID.Version.ID)) {
 			c.fail(CheckFeed, "the event %s of key %s has the marker of v%d", formatStateID(&event.ID), k.name, event.Size)
 		}
+		isTagEvent := event.Kind == feed.KindTagged || event.Kind == feed.KindUntagged
+		if isTagEvent && (event.ID.Version != previous.Version || event.ID.Metadata[protocol.RegisterHeaders] != previous.Metadata[protocol.RegisterHeaders]) {
+			c.fail(CheckFeed, "the event %s of key %s reports only tags, and follows %s", formatStateID(&event.ID), k.name, formatStateID(previous))
+		}
 		c.counters.addIf(event.Kind == feed.KindTagged, "feed: logged a tag update")
 		c.counters.addIf(event.IsDeleted, "feed: logged a deletion")
 		previous.Merge(&event.ID)

@@ -90,6 +90,14 @@ type feedServer struct{ host }
 
 func (s feedServer) GetHost(protocol.PartitionID) recovery.LocalHost { return s.host }
 
+func (s feedServer) GetContentSequence(key string) uint64 {
+	r := s.records[s.cluster.getKey(key).index]
+	for r.previous != nil && r.previous.Confirmed.WithoutTags() == r.Confirmed.WithoutTags() {
+		r = r.previous
+	}
+	return r.sequence
+}
+
 func (s feedServer) FindUnstoredAssignment(_ protocol.PartitionID, requestEpoch, storedEpoch protocol.Epoch) *protocol.Assignment {
 	if s.mapAssignment.MustForward(requestEpoch, storedEpoch) {
 		return s.mapAssignment

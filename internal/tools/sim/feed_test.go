@@ -126,6 +126,26 @@ func TestFeedTellsATagUpdateFromAPutWithoutMemory(t *testing.T) {
 	})
 }
 
+// No source has the marker of the failed PUT until it takes effect, so the reader cannot know of it earlier.
+//
+//mutation:requires a tag event needs content that was confirmed before the checkpoint
+func TestTagUpdateDoesNotHideAFailedPutThatTakesEffectLate(t *testing.T) {
+	runFeedScript(t, func(s *feedScript) {
+		v2 := s.interrupt(requestPut, allSlots, span(10, 13))
+		s.stop(span(10, 13))
+		s.wait(5 * time.Minute)
+		s.runFeedRound()
+		s.advanceCheckpoint()
+		s.restartReader()
+		s.restart(span(10, 13))
+		s.waitForVoters(allSlots)
+		s.enableRepair()
+		s.waitUntil("repair has committed the PUT", func() bool { return s.findMarkers(v2) == allSlots })
+		s.change(0, requestUpdateTags)
+		require.Equal(s.t, feed.KindCreated, s.requireEvents(v2)[0].Kind)
+	})
+}
+
 func TestFeedRepeatsNoOldVersionForAWriteInProgress(t *testing.T) {
 	runFeedScript(t, func(s *feedScript) {
 		s.restartReader()
