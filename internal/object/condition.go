@@ -24,6 +24,9 @@ type Condition struct {
 	// and must depend only on its argument. It must not depend on Info.Headers, nor on Info.Tags unless
 	// DependsOnTags is set.
 	Matches func(current Info) bool
+	// Evaluate, if not nil, replaces Matches and has its restrictions. current is nil for an absent key, and may be hidden, which
+	// for Matches counts as absent. Its error fails the change.
+	Evaluate func(current *Info) error
 	// MatchesEveryObject says that Matches is always true, so the condition is only that the key exists.
 	MatchesEveryObject bool
 	// DependsOnTags also orders the change with the concurrent tag updates of the object.
@@ -32,16 +35,32 @@ type Condition struct {
 	GetDate func(headers string) time.Time
 }
 
-// Check returns nil, ErrPreconditionFailed or ErrKeyAbsent. current is nil for an absent key, and c for an
+// Check returns nil, ErrPreconditionFailed, ErrKeyAbsent or an error of Evaluate. current is nil for an absent key, and c for an
 // unconditional change.
 func (c *Condition) Check(current *Info) error {
-	switch {
-	case c == nil || current == nil && c.Matches == nil:
+	switch isAbsent := current == nil || current.IsHidden(); {
+	case c == nil:
 		return nil
-	case current == nil:
+	case c.Evaluate != nil:
+		return c.Evaluate(current)
+	case isAbsent && c.Matches == nil:
+		return nil
+	case isAbsent:
 		return ErrKeyAbsent
 	case c.Matches == nil || !c.Matches(*current):
 		return ErrPreconditionFailed
 	}
 	return nil
+}
+
+// RequireVersion returns the condition that Info.Version of the current object, which may be hidden, equals version.
+func RequireVersion(version [16]byte) Condition {
+	return Condition{Evaluate: func(current *Info) error {
+		if current == nil {
+			return ErrKeyAbsent
+		} else if current.Version != version {
+			return ErrPreconditionFailed
+		}
+		return nil
+	}}
 }

@@ -42,7 +42,7 @@ type UnsettledError = change.UnsettledError
 // Client is the requester of a change. It may be nil.
 type Client = protocol.Client
 
-// Info describes one version of an object. Its strings are opaque to the store.
+// Info describes one version of an object. Its strings are opaque to the store, except for the Envelope of Attributes.
 type Info struct {
 	// Version is unique per write.
 	Version [16]byte
@@ -54,6 +54,8 @@ type Info struct {
 	// Headers and Tags are the two metadata registers.
 	Headers string
 	Tags    string
+	// TagTimestamp is zero in a listing.
+	TagTimestamp TagTimestamp
 	// StoredTime is when a request last stored the object. It is zero if the date in Headers says that, and in a listing.
 	StoredTime time.Time
 }
@@ -136,6 +138,8 @@ type PutRequest struct {
 	Part PartIdentity
 	// Condition, if not nil, is checked after Finish. MayBeSuperseded then applies only with Condition.MatchesEveryObject.
 	Condition *Condition
+	// TagTimestamp is that of Tags. It needs Condition.
+	TagTimestamp TagTimestamp
 }
 
 // PartIdentity places an object in a later Compose. All sources of one Compose share UploadSeed.
@@ -220,6 +224,8 @@ type ListRequest struct {
 	Limit int
 	// ReduceHeaders, if not nil, returns a copy of the part of Info.Headers that the caller needs. A Store may apply it to save memory.
 	ReduceHeaders func(headers string) string
+	// IncludesHidden also lists the keys with a hidden marker.
+	IncludesHidden bool
 }
 
 // ListEntry is a key with its Info (without Tags), or a common prefix.
@@ -252,10 +258,12 @@ type Store interface {
 	ConfirmCompose(recordKey string) error
 	// UpdateTags replaces the tags of the current version and moves no bytes.
 	UpdateTags(key, tags string, client Client) error
+	// MergeTags fails with ErrNotFound if the key has neither an object nor a hidden marker.
+	MergeTags(request TagMergeRequest) error
 	UpdateMetadata(request MetadataRequest) (Info, error)
 	// Delete succeeds for a missing key too.
 	Delete(key string, client Client) error
-	// DeleteIf deletes the current object if it satisfies condition, whose Matches must not be nil.
+	// DeleteIf deletes the current object if it satisfies condition, whose Matches or Evaluate must not be nil.
 	DeleteIf(key string, condition Condition, client Client) error
 	// ReadClock returns a time that the clocks of most servers of key have reached.
 	ReadClock(key string) (time.Time, error)

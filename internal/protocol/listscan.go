@@ -141,7 +141,7 @@ func (k *KeyState) GetListEntry(key string) ListEntry {
 // IsFinal reports whether the server skips the rest of the entry's common prefix, because the entry
 // very probably proves that the prefix exists.
 func (e *ListEntry) IsFinal() bool {
-	return e.IsLive && e.Abstention == ReplicaVoter && e.ID.Version == e.Confirmed.Version
+	return e.IsLive && !HasHiddenFlag(e.Attributes) && e.Abstention == ReplicaVoter && e.ID.Version == e.Confirmed.Version
 }
 
 // FindListException returns the server's exception for one requested partition, if it has one. before

@@ -133,7 +133,7 @@ func (t *TagReservations) addEntry(key string) *TagReservation {
 
 // mayReserve requires the mutex. An update that is refused here stores its reservation with a RequestReserve.
 func (t *TagReservations) mayReserve(p *Partition, k *KeyState, request *Request, reply *Reply) bool {
-	if !p.AdmitsProposal(request, reply.Clock) || !k.State.IsLive() || len(t.entries) >= maxTagReservations {
+	if !p.AdmitsProposal(request, reply.Clock) || !k.State.IsVisible() || len(t.entries) >= maxTagReservations {
 		return false
 	}
 	version := k.State.ID.Version

@@ -151,7 +151,7 @@ type Marker struct {
 	Seed uint64
 	// Parts is empty for an object that was encoded as one part with the number 0.
 	Parts []PartRun
-	// Attributes is opaque to the protocol.
+	// Attributes is opaque to the protocol, except for its Envelope.
 	Attributes string
 	// Holders is the slot list, by fragment index.
 	Holders [SlotCount]Holder

@@ -125,6 +125,8 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 		p.cache.validate(request.Key, call.entry, state)
 		if !state.IsLive() {
 			err = protocol.ErrNotFound
+		} else if state.IsHidden() {
+			err = newHiddenError(state)
 		}
 	}
 	if err == nil {

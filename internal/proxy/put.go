@@ -46,7 +46,7 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	condition := convertCondition(request.Condition)
 	marker := p.buildMarker(&request)
-	return p.writeVersion(&request, change.WriteOptions{Version: generateWriteVersionID(&request), Marker: marker, Condition: condition, DiscardsOnFailure: true}, nil)
+	return p.writeVersion(&request, change.WriteOptions{Version: generateWriteVersionID(&request), Marker: marker, Condition: condition, TagTimestamp: request.TagTimestamp, DiscardsOnFailure: true}, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
@@ -181,6 +181,9 @@ func (p *Proxy) receiveBody(call *writeCall, request *object.PutRequest, options
 	encoder.AwaitDigest()
 	options.Marker.Checksum = encoder.Checksum
 	options.Marker.Attributes, err = request.Finish(encoder.Checksum)
+	if err == nil {
+		err = p.checkEnvelope(options.Marker)
+	}
 	call.isAccepted = err == nil
 	return pieceNodes, err
 }

@@ -84,6 +84,9 @@ func (s *Store) Get(request object.GetRequest) (object.Object, error) {
 	if !found {
 		return result, object.ErrNotFound
 	}
+	if stored.info.IsHidden() {
+		return result, &object.HiddenError{Info: stored.info}
+	}
 	result.Info = stored.info
 	switch {
 	case request.MetadataOnly, request.NeedsBody != nil && !request.NeedsBody(stored.info):
@@ -139,7 +142,7 @@ func (s *Store) commitRecord(request object.PutRequest, data []byte) (object.Inf
 		return object.Info{}, fmt.Errorf("key length %d exceeds %d", len(request.Key), object.MaxKeyLength)
 	}
 	info := object.Info{
-		Size: int64(len(data)), Checksum: crc64nvme.Checksum(data), Headers: request.Headers, Tags: request.Tags,
+		Size: int64(len(data)), Checksum: crc64nvme.Checksum(data), Headers: request.Headers, Tags: request.Tags, TagTimestamp: request.TagTimestamp,
 	}
 	binary.BigEndian.PutUint64(info.Version[:], s.versionCount.Add(1))
 	var err error
@@ -255,7 +258,7 @@ func (s *Store) updateInfo(method, key string, update func(*object.Info) error) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stored, found := s.records[key]
-	if !found {
+	if !found || stored.info.IsHidden() && method != "MergeTags" {
 		return object.Info{}, object.ErrNotFound
 	}
 	if err := update(&stored.info); err != nil {
@@ -271,8 +274,20 @@ func (s *Store) UpdateTags(key, tags string, client object.Client) error {
 		return object.ErrAbandoned
 	}
 	_, err := s.updateInfo("UpdateTags", key, func(info *object.Info) error {
-		info.Tags = tags
+		info.Tags, info.TagTimestamp = tags, info.TagTimestamp.Advance(uint64(time.Now().UnixNano()), 0)
 		return nil
+	})
+	return err
+}
+
+// MergeTags implements object.Store.
+func (s *Store) MergeTags(request object.TagMergeRequest) error {
+	_, err := s.updateInfo("MergeTags", request.Key, func(info *object.Info) error {
+		err := request.Check(*info)
+		if err == nil && request.Timestamp.Compare(info.TagTimestamp) > 0 {
+			info.Tags, info.TagTimestamp = request.Tags, request.Timestamp
+		}
+		return err
 	})
 	return err
 }
@@ -285,7 +300,7 @@ func (s *Store) UpdateMetadata(request object.MetadataRequest) (object.Info, err
 			info.Headers = request.AdvanceDate(info.Headers, time.Now())
 		}
 		if request.Tags != nil {
-			info.Tags = *request.Tags
+			info.Tags, info.TagTimestamp = *request.Tags, info.TagTimestamp.Advance(uint64(time.Now().UnixNano()), 0)
 		}
 		return err
 	})
@@ -335,7 +350,10 @@ func (s *Store) List(request object.ListRequest) (object.ListPage, error) {
 			return false
 		}
 		entry := object.ListEntry{Key: key, Info: s.records[key].info}
-		entry.Info.Tags = ""
+		if entry.Info.IsHidden() && !request.IncludesHidden {
+			return true
+		}
+		entry.Info.Tags, entry.Info.TagTimestamp = "", object.TagTimestamp{}
 		if name, _, found := strings.Cut(suffix, request.Delimiter); found && request.Delimiter != "" {
 			entry = object.ListEntry{Key: request.Prefix + name + request.Delimiter, IsPrefix: true}
 		}

@@ -521,6 +521,7 @@ func (c *ConditionalChange) buildProposal() *protocol.Proposal {
 	// The data timestamp is that of the base, so the headers carry the time of the change.
 	latest := c.promises.latestTime.Max(base.ID.GetLatestTime())
 	proposal.State = protocol.State{ID: c.buildSuccessorID(), Marker: &marker, Values: w.options.Values}
+	proposal.State.ID.Metadata[protocol.RegisterTags] = w.options.TagTimestamp
 	proposal.State.ID.Metadata[protocol.RegisterHeaders].SetNanos(latest.Max(c.ballot.Round).Max(c.getMinWriteTime()).Nanos())
 	if headers := &proposal.State.Values[protocol.RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(proposal.State.ID.Version, latest))

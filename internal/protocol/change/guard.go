@@ -32,7 +32,7 @@ func ResolveGuard(executor Executor, key string, update *Update) (*Update, error
 	case !update.hasSentMarker():
 		options := update.options
 		options.resolvedVersion = guarded
-		return runUpdate(executor, key, options)
+		return RunUpdate(executor, key, options)
 	case resolution.Result().ID.Version != guarded:
 		err = protocol.ErrGuarded
 	}

@@ -118,7 +118,7 @@ func (c *Completion) checkUnpublished(current *protocol.State) error {
 
 // readUnpublished returns the current state of the object, or errPublished.
 func (c *Completion) readUnpublished() (*protocol.State, error) {
-	state, err := readState(c.Executor, c.Key)
+	state, err := ReadState(c.Executor, c.Key)
 	if err == nil {
 		err = c.checkUnpublished(state)
 	}

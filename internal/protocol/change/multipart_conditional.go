@@ -94,7 +94,7 @@ func (c *Completion) claimBase(a *completionAttempt) (*claimedBase, error) {
 	if err != nil {
 		return nil, err
 	}
-	current, err := readState(c.Executor, c.Key)
+	current, err := ReadState(c.Executor, c.Key)
 	if err == nil {
 		err = c.checkCondition(current, position.WallNanos)
 	}

@@ -67,7 +67,7 @@ func (r *UploadRecord) checkPublished(claim *uploadClaim) error {
 // checkFragments returns ErrClaimed if the version of claim is current, and lacks fragments that a successful Write has. The parts
 // must then stay, so that a repeated Completion can land them again.
 func (r *UploadRecord) checkFragments(claim *uploadClaim) error {
-	current, err := readState(r.Executor, r.Key)
+	current, err := ReadState(r.Executor, r.Key)
 	if err != nil || !current.ID.Version.ID.HasSameSuffix(claim.Version) || mutation.IsDisabled("the parts stay while their object lacks fragments") {
 		return err
 	}

@@ -67,7 +67,7 @@ func (r *UploadRecord) DecideAbort() error {
 
 // readClaim returns nil if the upload is open, and ErrNotFound if it has ended.
 func (r *UploadRecord) readClaim() (*uploadClaim, error) {
-	state, err := readState(r.Executor, r.RecordKey)
+	state, err := ReadState(r.Executor, r.RecordKey)
 	if err != nil {
 		return nil, err
 	}

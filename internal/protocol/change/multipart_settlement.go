@@ -14,7 +14,7 @@ import (
 // ConfirmPublication precedes the success of a request that has found the object current without a Completion. It returns nil once
 // no change that has failed can replace the object. While the record exists, the object must also have enough fragments.
 func (r *UploadRecord) ConfirmPublication() error {
-	current, err := readState(r.Executor, r.Key)
+	current, err := ReadState(r.Executor, r.Key)
 	if err != nil {
 		return err
 	}

@@ -83,8 +83,8 @@ func QueryPosition(executor Executor, key string) (VersionPosition, error) {
 	return query.position, err
 }
 
-// readState returns a current, committed state of key.
-func readState(executor Executor, key string) (*protocol.State, error) {
+// ReadState returns a current, committed state of key.
+func ReadState(executor Executor, key string) (*protocol.State, error) {
 	read, err := readCurrent(executor, key)
 	return read.Result(), err
 }
@@ -98,7 +98,8 @@ func readCurrent(executor Executor, key string) (*read.Read, error) {
 	return operation, err
 }
 
-func runUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {
+// RunUpdate runs an Update with the Origin of executor, and resolves a guard that it meets.
+func RunUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {
 	update := new(Update)
 	err := executor.Execute(key, func(route quorum.Route) quorum.Operation {
 		options.Origin = executor.GetOrigin()

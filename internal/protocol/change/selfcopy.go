@@ -37,7 +37,7 @@ func (c *SelfCopy) Run(executor Executor) (*protocol.State, error) {
 			return present.Amend(uint32(options.Writer) | 1), nil
 		}
 	}
-	update, err := runUpdate(executor, c.Key, options)
+	update, err := RunUpdate(executor, c.Key, options)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (c *SelfCopy) publishDate(executor Executor, committed *protocol.State, dat
 		return committed
 	}
 	options := buildDateUpdate(committed.ID.Version, protocol.NewMetadataTimestamp(uint64(date.UnixNano()), 0))
-	update, err := runUpdate(executor, c.Key, options)
+	update, err := RunUpdate(executor, c.Key, options)
 	if err != nil {
 		return committed
 	}

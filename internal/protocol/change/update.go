@@ -29,6 +29,8 @@ type UpdateOptions struct {
 	// chooseTimestamp, if not nil, derives the new timestamp of Register from the present one instead
 	// of from the time. Its error fails the Update.
 	chooseTimestamp func(present protocol.MetadataTimestamp) (protocol.MetadataTimestamp, error)
+	// acceptsHidden lets the Update change a hidden marker, which otherwise counts as absent.
+	acceptsHidden bool
 	// resolvedVersion is the version whose guard was resolved after an earlier reservation of the request, or zero.
 	resolvedVersion protocol.Version
 }
@@ -192,7 +194,7 @@ func (u *Update) advanceResolve() {
 	case !u.read.Done:
 	case u.read.Err() != nil:
 		u.end(u.read.Err())
-	case !u.read.Result().IsLive():
+	case !u.read.Result().IsLive(), u.read.Result().IsHidden() && !u.options.acceptsHidden:
 		u.end(protocol.ErrNotFound)
 	case u.proposal.awaitsReplies(u.read.Slow):
 		u.awaitsProposal = true

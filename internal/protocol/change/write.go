@@ -52,6 +52,8 @@ type WriteOptions struct {
 	DiscardsOnFailure bool
 	// Condition, if not nil, takes a ConditionalChange instead of a Write.
 	Condition *Condition
+	// TagTimestamp is that of the tags in Values. It needs Condition.
+	TagTimestamp protocol.MetadataTimestamp
 
 	// attempt is set for the Writes of a Completion that have a Position or a Condition.
 	attempt *completionAttempt

@@ -17,6 +17,9 @@ import (
 // present if the entries are such a quorum and show a live state that is current and confirmed. Ten markers
 // do not suffice, because only a Read verifies that their servers have not lost them since; see BootTracker.
 type ListRound struct {
+	// IncludesHidden makes a key with a hidden marker present.
+	IncludesHidden bool
+
 	keys         protocol.KeyRange
 	partitions   []protocol.PartitionID
 	assignments  []protocol.Assignment
@@ -48,7 +51,10 @@ type ListItem struct {
 // NewListRound returns a round without replies. partitions holds all that can have a key in keys.
 // assignments is indexed by PartitionID, and needs to be filled in only for those.
 func NewListRound(keys protocol.KeyRange, partitions []protocol.PartitionID, assignments []protocol.Assignment, getPartition func(key string) protocol.PartitionID) *ListRound {
-	return &ListRound{keys, partitions, assignments, getPartition, map[protocol.NodeID]*scannedServer{}, map[protocol.PartitionID]*quorum.Exchange{}}
+	return &ListRound{
+		keys: keys, partitions: partitions, assignments: assignments, getPartition: getPartition,
+		servers: map[protocol.NodeID]*scannedServer{}, views: map[protocol.PartitionID]*quorum.Exchange{},
+	}
 }
 
 // AddReply records the reply of node, and retains it.
@@ -220,7 +226,7 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *protocol.ListEntry
 		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.Confirmed.Covers(&entry.ID) || known.MayBeFenced(entry.ID.Version) {
 			continue
 		}
-		if !entry.IsLive {
+		if !entry.IsLive || !l.IncludesHidden && protocol.HasHiddenFlag(entry.Attributes) {
 			return nil, true
 		}
 		return entry, true

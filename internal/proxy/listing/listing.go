@@ -100,7 +100,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
 	var examples []example
 	hasSampled := false
-	options := roundOptions{amplification: 1, maxServerLimit: wire.MaxListEntries, reduceHeaders: request.ReduceHeaders}
+	options := roundOptions{amplification: 1, maxServerLimit: wire.MaxListEntries, reduceHeaders: request.ReduceHeaders, includesHidden: request.IncludesHidden}
 	if options.reduceHeaders == nil {
 		options.reduceHeaders = strings.Clone
 	}
@@ -133,7 +133,7 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 
 // resolveItems returns the entry of each item, or nil if the item is absent. The entries share no memory with items.
 // With an error it returns those before the first item that it cannot resolve.
-func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, items []read.ListItem, reduceHeaders func(string) string) ([]*object.ListEntry, error) {
+func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, items []read.ListItem, options *roundOptions) ([]*object.ListEntry, error) {
 	present := make([]*object.ListEntry, len(items))
 	failures := make([]error, len(items))
 	var reads errgroup.Group
@@ -147,7 +147,7 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 		if entry := item.Entry; entry != nil {
 			present[i] = &object.ListEntry{Key: key, Info: object.Info{
 				Version: entry.ID.Version.ID, Size: entry.Size, Checksum: entry.Checksum,
-				Attributes: strings.Clone(entry.Attributes), Headers: reduceHeaders(entry.Headers),
+				Attributes: strings.Clone(entry.Attributes), Headers: options.reduceHeaders(entry.Headers),
 			}}
 			continue
 		}
@@ -155,9 +155,9 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 			if ctx.Err() != nil {
 				failures[i] = protocol.ErrDeadline
 			} else {
-				present[i], failures[i] = l.readEntry(key)
+				present[i], failures[i] = l.readEntry(key, options.includesHidden)
 				if present[i] != nil {
-					present[i].Info.Headers = reduceHeaders(present[i].Info.Headers)
+					present[i].Info.Headers = options.reduceHeaders(present[i].Info.Headers)
 				} else if _, isFolded := keys.FindCommonPrefix(key); failures[i] != nil && !isFolded {
 					hasFailed.Store(true)
 				}
@@ -172,7 +172,7 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 			continue
 		}
 		prefix, isFolded := keys.FindCommonPrefix(items[i].Key)
-		if !isFolded || prefix != foundPrefix && !l.hasReadableKey(ctx, strings.Clone(prefix)) {
+		if !isFolded || prefix != foundPrefix && !l.hasReadableKey(ctx, strings.Clone(prefix), options.includesHidden) {
 			return present[:i], err
 		}
 		foundPrefix, present[i] = prefix, &object.ListEntry{Key: strings.Clone(items[i].Key)}
@@ -181,8 +181,8 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 }
 
 // hasReadableKey reports whether a key with prefix is known to be present.
-func (l *Lister) hasReadableKey(ctx context.Context, prefix string) bool {
-	for request := (object.ListRequest{Prefix: prefix}); ; {
+func (l *Lister) hasReadableKey(ctx context.Context, prefix string, includesHidden bool) bool {
+	for request := (object.ListRequest{Prefix: prefix, IncludesHidden: includesHidden}); ; {
 		entries, err := l.collectEntries(ctx, request, 1)
 		unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err)
 		if len(entries) > 0 || !isUnresolved {
@@ -193,14 +193,16 @@ func (l *Lister) hasReadableKey(ctx context.Context, prefix string) bool {
 }
 
 // readEntry returns nil for an absent key.
-func (l *Lister) readEntry(key string) (*object.ListEntry, error) {
+func (l *Lister) readEntry(key string, includesHidden bool) (*object.ListEntry, error) {
 	result, err := l.readObject(object.GetRequest{Key: key, MetadataOnly: true})
-	if errors.Is(err, object.ErrNotFound) {
+	if hidden, isHidden := errors.AsType[*object.HiddenError](err); isHidden && includesHidden {
+		result.Info = hidden.Info
+	} else if errors.Is(err, object.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, &object.UnresolvedKeyError{Key: key, Err: err}
 	}
-	result.Tags = ""
+	result.Tags, result.TagTimestamp = "", object.TagTimestamp{}
 	return &object.ListEntry{Key: key, Info: result.Info}, nil
 }
 

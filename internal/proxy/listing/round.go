@@ -67,6 +67,7 @@ type roundOptions struct {
 	// amplification multiplies the servers' shares, and maxServerLimit bounds them.
 	amplification, maxServerLimit int
 	reduceHeaders                 func(string) string
+	includesHidden                bool
 }
 
 func (l *Lister) newRound(keys protocol.KeyRange) *round {
@@ -111,12 +112,13 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 			r.exampleKeys[id] = append(r.exampleKeys[id], next.key)
 		}
 	}
+	r.IncludesHidden = options.includesHidden
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
 	options.maxServerLimit = r.getNextServerLimit()
 	switch {
 	case err == nil:
-		entries, err := l.resolveItems(ctx, &keys, items, options.reduceHeaders)
+		entries, err := l.resolveItems(ctx, &keys, items, options)
 		return entries, end, err
 	case ctx.Err() != nil:
 		err = protocol.ErrDeadline

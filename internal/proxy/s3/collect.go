@@ -39,7 +39,7 @@ func RunCollector(ctx context.Context, store object.Store, expiry *multipart.Exp
 // CollectOrphans deletes the objects of deleted buckets, which writes have committed after the last listing
 // of DeleteBucket. No such write was acknowledged. Several processes may run it at the same time.
 func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog) (deletedCount int, _ error) {
-	for request := (object.ListRequest{Delimiter: "/", Limit: maxPageSize}); ; {
+	for request := (object.ListRequest{Delimiter: "/", Limit: maxPageSize, IncludesHidden: true}); ; {
 		page, err := store.List(request)
 		if err != nil {
 			return deletedCount, err
@@ -68,7 +68,7 @@ func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Cat
 // deleteOrphans deletes one page of keyPrefix. It deletes only the versions that it has listed before it read the
 // evidence, so a bucket that a later restore revives loses nothing.
 func deleteOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog, keyPrefix string) (deletedCount int, _ error) {
-	page, err := store.List(object.ListRequest{Prefix: keyPrefix, Limit: maxPageSize})
+	page, err := store.List(object.ListRequest{Prefix: keyPrefix, Limit: maxPageSize, IncludesHidden: true})
 	if err != nil {
 		return 0, err
 	}
@@ -76,8 +76,7 @@ func deleteOrphans(ctx context.Context, store object.Store, buckets catalog.Cata
 		return 0, err
 	}
 	for _, entry := range page.Entries {
-		isListedVersion := object.Condition{Matches: func(current object.Info) bool { return current.Version == entry.Info.Version }}
-		if err := store.DeleteIf(entry.Key, isListedVersion, nil); err == nil {
+		if err := store.DeleteIf(entry.Key, object.RequireVersion(entry.Info.Version), nil); err == nil {
 			deletedCount++
 		} else if !errors.Is(err, object.ErrPreconditionFailed) && !errors.Is(err, object.ErrNotFound) {
 			return deletedCount, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"strconv"
 
+	"ecstore/internal/protocol"
 	"ecstore/internal/s3api/checksum"
 )
 
@@ -28,8 +29,10 @@ var ErrCorrupt = errors.New("stored metadata is malformed or has an unknown form
 //
 //	isComposite(1) partCount(2) uploadDigest(16) partSizes(rest)
 //
-// Format 2 adds partAlgorithm(1) partDigests(by algorithm and count) before partSizes.
+// Format 2 adds partAlgorithm(1) partDigests(by algorithm and count) before partSizes. An envelope may precede either, and
+// is all that a hidden marker has.
 type Attributes struct {
+	Envelope protocol.Envelope
 	// MD5 is the digest of the bytes or, for a multipart object, of the parts' digests.
 	MD5 [16]byte
 	// Checksum is the checksum that the client chose, if any.
@@ -48,6 +51,9 @@ type Attributes struct {
 
 // Encode returns the stored form of a.
 func (a *Attributes) Encode() string {
+	if a.Envelope.IsHidden {
+		return a.Envelope.Wrap("")
+	}
 	buffer := append(append(make([]byte, 0, 128), formatVersion), a.MD5[:]...)
 	buffer = append(append(buffer, byte(a.Checksum.Algorithm)), a.Checksum.Digest...)
 	if a.PartCount > 0 {
@@ -63,13 +69,19 @@ func (a *Attributes) Encode() string {
 		}
 		buffer = append(buffer, a.PartSizes...)
 	}
-	return string(buffer)
+	return a.Envelope.Wrap(string(buffer))
 }
 
 // DecodeAttributes reverses Encode without allocation.
 func DecodeAttributes(encoded string) (Attributes, error) {
 	const fixedLength, multipartLength = 18, 19
 	var a Attributes
+	if protocol.HasEnvelope(encoded) {
+		a.Envelope, encoded = protocol.SplitEnvelope(encoded)
+		if a.Envelope.IsHidden {
+			return a, nil
+		}
+	}
 	if len(encoded) < fixedLength || encoded[0] != formatVersion && encoded[0] != partChecksumsVersion {
 		return a, ErrCorrupt
 	}

@@ -12,7 +12,7 @@ import (
 	"ecstore/internal/storage/engine/indexdb"
 )
 
-// usageCounter counts the live markers of the keys in one partition that share their prefix, which
+// usageCounter counts the visible objects among the keys in one partition that share their prefix, which
 // ends with the first slash. It is guarded by Store.mutex.
 type usageCounter struct {
 	partition *partitionState
@@ -27,7 +27,7 @@ type objectUsage struct{ objectCount, byteCount int64 }
 
 // getObjectUsage takes a marker that may be nil.
 func getObjectUsage(marker *protocol.Marker) objectUsage {
-	if marker == nil || marker.Deleted {
+	if marker == nil || marker.Deleted || protocol.HasHiddenFlag(marker.Attributes) {
 		return objectUsage{}
 	}
 	return objectUsage{1, marker.Size}

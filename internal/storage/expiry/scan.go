@@ -153,7 +153,7 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 func appendIfExpired(batch []candidate, rules *currentRules, item *engine.Item) []candidate {
 	state := &item.State.State
 	tags, err := metadata.DecodeTags(state.Values[protocol.RegisterTags])
-	if !state.IsLive() || err != nil {
+	if !state.IsVisible() || err != nil {
 		return batch
 	}
 	described := lifecycle.Object{
