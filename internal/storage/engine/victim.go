@@ -144,7 +144,11 @@ func (s *Store) requestSeal() error {
 	o := newOperation(0)
 	o.shouldSeal = true
 	batch.submit(s, o)
-	return batch.wait()
+	err := batch.wait()
+	// The committer completes the operations of a group before it seals, and holds applyMutex during both.
+	s.committer.applyMutex.Lock()
+	defer s.committer.applyMutex.Unlock()
+	return err
 }
 
 // errWriterBusy postpones the compaction of an active segment, because another compactor is in a round.
