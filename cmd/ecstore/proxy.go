@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ecstore/internal/base/audit"
 	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/heap"
 	"ecstore/internal/base/security"
@@ -39,6 +40,7 @@ type proxyFlags struct {
 	cacheSize    byteSize
 	certificate  security.CertificateFiles
 	uploadExpiry time.Duration
+	balancers    []string
 	s3           s3.Config
 }
 
@@ -52,6 +54,8 @@ func newProxyCommand() *cobra.Command {
 	flags.StringVar(&options.s3.Region, "region", s3.DefaultRegion, "region that clients sign for")
 	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
+	flags.BoolVar(&options.s3.AuditLog, "audit-log", false, "log every change and every denied request")
+	flags.StringSliceVar(&options.balancers, "trusted-balancer", nil, "IP `address` or network of a load balancer, whose X-Forwarded-For names the client in the log")
 	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted, unless a lifecycle rule selects it")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
@@ -66,6 +70,9 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	config := f.s3
 	config.SpoolDirectory = p.directory
 	var err error
+	if config.TrustedBalancers, err = parseNetworks(f.balancers); err != nil {
+		return fmt.Errorf("--trusted-balancer: %w", err)
+	}
 	if config.TLS, err = watchCertificate(&f.certificate, p.metrics); err != nil {
 		return err
 	}
@@ -95,7 +102,8 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	checkIsolation := p.control.WatchIsolation(cluster.HasManySilentServers)
 	p.control.FollowServers(client)
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
-	go s3.RunCollector(ctx, config.Store, &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry}, slog.Default())
+	expiry := &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry, AuditLogger: audit.NewLogger(p.logger, config.AccessLog || config.AuditLog)}
+	go s3.RunCollector(ctx, config.Store, expiry, slog.Default())
 
 	feedsEnded := make(chan struct{})
 	go func() {

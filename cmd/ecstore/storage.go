@@ -43,6 +43,7 @@ type storageFlags struct {
 	maxKeyCount            int64
 	usesLoopbackTLS        bool
 	emulatesHardDisk       bool
+	hasAuditLog            bool
 }
 
 func newStorageCommand() *cobra.Command {
@@ -68,6 +69,7 @@ func (f *storageFlags) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&f.commitInterval, "commit-interval", 0, "shortest time between log syncs, for servers that share a disk")
 	command.Flags().BoolVar(&f.usesLoopbackTLS, "loopback-tls", false, "use TLS on a loopback address too, to measure its cost on one machine")
 	command.Flags().BoolVar(&f.emulatesHardDisk, harddisk.Flag, false, "give the data directory the timing of a hard disk without a page cache, for benchmarks")
+	command.Flags().BoolVar(&f.hasAuditLog, "audit-log", false, "log every object that a lifecycle rule deletes")
 	command.Flags().Int64Var(&f.maxKeyCount, "max-keys", 0, "keys at which a server refuses new objects (default: as many as fit in its share of the memory)")
 }
 
@@ -123,5 +125,5 @@ func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirect
 		options.FS = disk.Wrap(diskio.DefaultFS, options.Directory)
 		p.metrics.MustRegister(disk)
 	}
-	return (&storageServer{process: p, options: options, host: host, usesLoopbackTLS: f.usesLoopbackTLS}).serveBoots(ctx)
+	return (&storageServer{process: p, options: options, host: host, usesLoopbackTLS: f.usesLoopbackTLS, hasAuditLog: f.hasAuditLog}).serveBoots(ctx)
 }

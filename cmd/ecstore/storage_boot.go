@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/audit"
 	"ecstore/internal/control/client"
 	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
@@ -28,6 +29,7 @@ type storageServer struct {
 	// host is nil in a process with one disk.
 	host *rpc.Host
 	// usesLoopbackTLS is rpc.ServerConfig.RequireTLS.
+	hasAuditLog     bool
 	usesLoopbackTLS bool
 	// newestIncarnation is the highest one of this server that the process has used or been told of.
 	newestIncarnation atomic.Uint64
@@ -144,6 +146,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	server.RegisterHandler(wire.MessageReserveNodeIDs, &nodeid.Registry{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	expiry := service.NewExpiry(client.RuleSource{Client: s.control, Log: openCatalogLog(rpcClient, s.control.GetMap, s.credentials)})
+	expiry.AuditLogger = audit.NewLogger(s.logger, s.hasAuditLog)
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)
 

@@ -105,6 +105,7 @@ func (s *Server) deleteObjects(r *request) error {
 					isProbeUnanswered.Store(true)
 				}
 			}
+			s.logDeletion(r, target, failures[index])
 			return failures[index]
 		})
 	}

@@ -150,6 +150,6 @@ func (l *errorLog) logFailure(r *request, code s3err.Code, err error) {
 		l.suppressedCount.Add(1)
 		return
 	}
-	l.logger.Log(context.Background(), level, "s3 request failed",
-		append(r.getLogAttributes(), "code", code.Name, "error", err, "suppressed_count", l.suppressedCount.Swap(0))...)
+	l.logger.LogAttrs(context.Background(), level, "s3 request failed", append(r.appendLogAttributes(nil, r.key), slog.Int("status", r.Status),
+		slog.String("code", code.Name), slog.Any("error", err), slog.Int64("suppressed_count", l.suppressedCount.Swap(0)))...)
 }

@@ -99,6 +99,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	}
 	info, err := s.config.Store.Put(put)
 	if err == nil {
+		r.storedSize = body.size
 		err = s.retainBucket(r.bucket)
 	}
 	return info, err

@@ -53,6 +53,8 @@ type request struct {
 	condition *object.Condition
 	// copyRunGuard is nil unless the request is a write with the token of a copy run.
 	copyRunGuard *copyrun.Guard
+	// storedSize is the size of the object or part that the request has stored, for the log.
+	storedSize int64
 	// heartbeat is not nil between startHeartbeat and stopHeartbeat.
 	heartbeat *heartbeat
 
@@ -149,14 +151,6 @@ func (r *request) appendID(buffer []byte) []byte {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], r.id)
 	return hex.AppendEncode(buffer, id[:])
-}
-
-// getLogAttributes omits the query, which can contain a signature.
-func (r *request) getLogAttributes() []any {
-	return []any{
-		"request_id", string(r.appendID(nil)), "operation", r.operation.name, "bucket", r.bucketName, "key", r.key,
-		"status", r.Status, "remote_address", r.RemoteAddress, "access_key_id", r.signature.AccessKeyID,
-	}
 }
 
 // sendStatus answers without a body.

@@ -13,11 +13,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/audit"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
@@ -58,6 +60,10 @@ type Config struct {
 	// AccessLog logs every request, for audits and debugging. It is off by default because a log
 	// line costs a system call per request; see journal/http-server.md.
 	AccessLog bool
+	// AuditLog logs only the requests that can change something, and those that are denied.
+	AuditLog bool
+	// TrustedBalancers are the networks whose X-Forwarded-For gives the log the address of a client.
+	TrustedBalancers []netip.Prefix
 	// Registerer, if not nil, receives the metrics.
 	Registerer prometheus.Registerer
 	// Now defaults to time.Now.
@@ -78,6 +84,7 @@ type Server struct {
 	verifier       *sigv4.Verifier
 	metrics        *metrics
 	errorLog       *errorLog
+	auditLogger    *slog.Logger
 	requests       sync.Pool
 	documentBudget *transfer.Budget
 	// getStarter is the Store, or nil if that is no object.GetStarter.
@@ -98,6 +105,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, verifier: sigv4.NewVerifier(config.Region),
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
+		auditLogger:    audit.NewLogger(config.Logger, config.AccessLog || config.AuditLog),
 		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
 	}
 	s.getStarter, _ = config.Store.(object.GetStarter)
@@ -146,8 +154,8 @@ func (s *Server) endHandler(r *request, err error) {
 	}
 	duration := s.config.Now().Sub(r.now)
 	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
-	if s.config.AccessLog {
-		s.config.Logger.Info("s3 request", append(r.getLogAttributes(), "duration", duration)...)
+	if s.config.AccessLog || s.config.AuditLog {
+		s.logRequest(r, err, duration)
 	}
 	r.releaseMemory()
 	if r.operation.isFrequent {

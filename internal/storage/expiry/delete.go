@@ -52,21 +52,23 @@ func (s *Service) deleteCandidates(ctx context.Context, scan *bucketScan, batch 
 		}
 		deletions.Go(func() {
 			defer grant.Release()
-			s.deleteCandidate(next)
+			s.deleteCandidate(scan.name, next)
 		})
 	}
 	return nil
 }
 
 // deleteCandidate leaves a failure to the next pass.
-func (s *Service) deleteCandidate(c *candidate) {
+func (s *Service) deleteCandidate(bucketName string, c *candidate) {
 	isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state, c.reserved)
 	switch refusal, isReserved := errors.AsType[*change.ReservedError](err); {
 	case isReserved && c.reserved == nil:
 		c.reserved = refusal.Updates
 	case err != nil:
 		s.recordFailure("deleting an expired object", err)
+		s.AuditLogger.Info("object expiry unconfirmed", "bucket", bucketName, "key", c.object.Key, "bytes", c.object.Size, "error", err)
 	case isDeleted:
+		s.AuditLogger.Info("object expired", "bucket", bucketName, "key", c.object.Key, "bytes", c.object.Size)
 		s.metrics.expiredCount.Add(1)
 		s.metrics.expiredBytes.Add(c.object.Size)
 	default:

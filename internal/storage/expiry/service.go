@@ -52,7 +52,9 @@ type Config struct {
 // Service is the expiry of one storage server during one boot. It is a prometheus.Collector.
 type Service struct {
 	Config
-	metrics metrics
+	// AuditLogger, if set before Run, gets a line for each deletion.
+	AuditLogger *slog.Logger
+	metrics     metrics
 
 	// mutex guards announced.
 	mutex     sync.Mutex
@@ -69,7 +71,7 @@ type Service struct {
 // NewService returns a Service that is ready for Run.
 func NewService(config Config) *Service {
 	return &Service{
-		Config: config, metrics: metrics{failureLog: rate.Sometimes{Interval: time.Minute}},
+		Config: config, AuditLogger: slog.New(slog.DiscardHandler), metrics: metrics{failureLog: rate.Sometimes{Interval: time.Minute}},
 		announced: map[string]bool{}, wakeup: make(chan struct{}, 1), scans: map[string]*bucketScan{},
 	}
 }

@@ -23,6 +23,8 @@ func (e *Exchange) SendChunk(status int, data []byte) {
 	}
 	if err != nil {
 		e.unsentLength = -1
+	} else if e.IsSendingChunks() {
+		e.SentLength += int64(len(data))
 	}
 }
 
@@ -31,6 +33,8 @@ func (e *Exchange) SendLastChunk(data []byte) {
 	e.unsentLength = 0
 	if e.worker.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
 		e.unsentLength = -1
+	} else {
+		e.SentLength += int64(len(data))
 	}
 }
 

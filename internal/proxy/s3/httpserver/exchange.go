@@ -36,6 +36,8 @@ type Exchange struct {
 
 	// Status is the status that was sent, or 0 before the response has started.
 	Status int
+	// SentLength counts the bytes of the response body that were written.
+	SentLength int64
 
 	headerLines  []byte
 	worker       *worker
@@ -105,6 +107,8 @@ func (e *Exchange) Send(status int, body []byte) {
 	e.Status = status
 	if e.worker.writeHead(status, e.headerLines, length, body) != nil {
 		e.unsentLength = -1
+	} else {
+		e.SentLength = int64(len(body))
 	}
 }
 
@@ -148,5 +152,6 @@ func (w *streamWriter) Write(body []byte) (int, error) {
 		return 0, errors.Join(ErrClientWrite, err)
 	}
 	w.unsentLength -= int64(len(body))
+	w.SentLength += int64(len(body))
 	return len(body), nil
 }

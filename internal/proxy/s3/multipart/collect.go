@@ -36,7 +36,9 @@ func CollectUploads(ctx context.Context, store object.Store, expiry *Expiry) (de
 		}
 		abortTime, err := expiry.getAbortTime(ctx, upload.Key, headers.LastModified)
 		isExpired := err == nil && now.After(abortTime)
-		if !isExpired {
+		if isExpired {
+			expiry.logExpiry(upload)
+		} else {
 			resolutions.Go(func() error { return upload.resolveCompletion(store) })
 		}
 		return isExpired, err

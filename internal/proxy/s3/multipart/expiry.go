@@ -3,6 +3,7 @@ package multipart
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"ecstore/internal/control/catalog"
@@ -19,6 +20,8 @@ type Expiry struct {
 	Catalog catalog.Catalog
 	// Default is the maximum age of an upload that no lifecycle rule selects.
 	Default time.Duration
+	// AuditLogger, if not nil, gets a line for each expired upload.
+	AuditLogger *slog.Logger
 
 	// rules is the parsed form of document.
 	document string
@@ -48,4 +51,12 @@ func (e *Expiry) getAbortTime(ctx context.Context, storeKey string, initiated ti
 		return abortTime, nil
 	}
 	return initiated.Add(e.Default), nil
+}
+
+// logExpiry precedes the abort of upload, which a later pass repeats if it fails.
+func (e *Expiry) logExpiry(upload Upload) {
+	if e.AuditLogger != nil {
+		bucketName, key, _ := catalog.ParseKey(upload.Key)
+		e.AuditLogger.Info("upload expired", "bucket", bucketName, "key", key, "upload_id", upload.ID)
+	}
 }
