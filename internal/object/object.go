@@ -67,6 +67,8 @@ type GetRequest struct {
 	MetadataOnly bool
 	// BypassesCache takes every byte from the storage servers, so the read fails for a lost object that is still cached.
 	BypassesCache bool
+	// NeedsStateID asks for Object.StateID.
+	NeedsStateID bool
 	// NeedsBody, if not nil, makes the read conditional: the result has no body when NeedsBody
 	// returns false for its Info. It may be called several times, on any goroutine, and must
 	// depend only on its argument.
@@ -96,6 +98,8 @@ type Object struct {
 	Body  Body
 	// Pinner, if not nil, counts Bytes until Close.
 	Pinner Pinner
+	// StateID is nil without GetRequest.NeedsStateID. It is also set with ErrNotFound, and is then zero unless the key has a marker.
+	StateID *protocol.StateID
 	// BackendRequests is the number of requests that the read has sent or shared. It is also
 	// set when Get returns an error.
 	BackendRequests int

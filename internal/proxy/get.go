@@ -123,6 +123,9 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 			p.getCopyPolicy(request).observeRead(call)
 		}
 		p.cache.validate(request.Key, call.entry, state)
+		if request.NeedsStateID {
+			result.StateID = new(state.ID)
+		}
 		if !state.IsLive() {
 			err = protocol.ErrNotFound
 		} else if state.IsHidden() {

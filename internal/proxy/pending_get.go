@@ -102,7 +102,7 @@ func (g *pendingGet) runSteps() (isWaiting bool) {
 	switch request := &g.request; g.step {
 	case stepAdmit:
 		// The result of any other read depends on more than its key.
-		isShareable := !request.MetadataOnly && !request.BypassesCache && request.NeedsBody == nil
+		isShareable := !request.MetadataOnly && !request.BypassesCache && !request.NeedsStateID && request.NeedsBody == nil
 		if isShareable && g.proxy.readSharer.joinRound(request.Key, &g.roundMember) {
 			return true
 		}

@@ -36,6 +36,8 @@ type Bucket struct {
 	Lifecycle string `json:"lifecycle,omitempty"`
 	// Feed is zero unless the bucket has a change feed, which needs format 4.
 	Feed Feed `json:"feed,omitzero"`
+	// StampedMarkersUntil is the time until which the storage servers look for old hidden markers of stamped deletions. It needs format 4.
+	StampedMarkersUntil time.Time `json:"stamped_markers_until,omitzero"`
 	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags, Lifecycle and Feed.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
@@ -43,6 +45,10 @@ type Bucket struct {
 	// DeletionCount counts the deletions that have begun, canceled ones included.
 	DeletionCount int `json:"deletion_count,omitempty"`
 }
+
+// StampedMarkerLifetime is how long the hidden marker of a stamped deletion refuses delayed writes. It far exceeds the 15 minutes
+// for which a signature is valid.
+const StampedMarkerLifetime = 24 * time.Hour
 
 // IsValidBucketName accepts lower-case DNS names of 3 to 63 characters.
 func IsValidBucketName(name string) bool {

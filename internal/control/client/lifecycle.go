@@ -17,7 +17,7 @@ import (
 // each change of such a bucket, and again after a reconnection. It returns when ctx ends, and needs no WithCatalog.
 func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName string)) {
 	announceEntry := func(entry *mvccpb.KeyValue) {
-		if bucket, err := control.DecodeJSON[catalog.Bucket](entry.Key, entry.Value); err == nil && bucket.Lifecycle != "" {
+		if bucket, err := control.DecodeJSON[catalog.Bucket](entry.Key, entry.Value); err == nil && (bucket.Lifecycle != "" || !bucket.StampedMarkersUntil.IsZero()) {
 			announce(bucket.Name)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/format"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 // StreamThreshold is the largest object that Get returns in Object.Bytes.
@@ -81,6 +82,10 @@ func (s *Store) Get(request object.GetRequest) (object.Object, error) {
 		return result, err
 	}
 	stored, found := s.getRecord(request.Key)
+	if request.NeedsStateID {
+		result.StateID = &protocol.StateID{Version: protocol.Version{Timestamp: protocol.NewDataTimestamp(binary.BigEndian.Uint64(stored.info.Version[:]))}}
+		result.StateID.Metadata[protocol.RegisterTags] = stored.info.TagTimestamp
+	}
 	if !found {
 		return result, object.ErrNotFound
 	}

@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
@@ -103,6 +105,9 @@ func (s *Server) parseBucketConfiguration(r *request) (tags string, _ error) {
 
 func (s *Server) headBucket(r *request) error {
 	r.AddHeader("x-amz-bucket-region", s.config.Region)
+	if r.accessKey != nil && s.supportsStamps() {
+		r.AddHeader(stamp.BucketHeader, fmt.Sprintf("%x", computeOrigin(r.bucket, "")))
+	}
 	return r.sendStatus(http.StatusOK)
 }
 

@@ -20,6 +20,9 @@ const (
 )
 
 func (s *Server) deleteObject(r *request) error {
+	if r.stampedWrite != nil {
+		return s.deleteStampedObject(r)
+	}
 	if err := s.deleteKey(r, r.key, r.condition); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/s3api/s3err"
@@ -30,6 +31,9 @@ var slowDownDocument = fmt.Appendf(nil, "%s<Error><Code>%s</Code><Message>%s</Me
 func classifyError(err error) *s3err.Error {
 	if clientError, found := errors.AsType[*s3err.Error](err); found {
 		return clientError
+	}
+	if refusal, found := errors.AsType[*stamp.RefusedError](err); found {
+		return &s3err.Error{Code: s3err.StampRefused, Message: refusal.Stored.String()}
 	}
 	if unsettled, found := errors.AsType[object.UnsettledError](err); found {
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: unsettled.Error() + "; retry with backoff, or write the key without a condition"}

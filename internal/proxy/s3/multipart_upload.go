@@ -158,7 +158,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 }
 
 func (r *request) parseCompletion() (multipart.Completion, error) {
-	completion := multipart.Completion{Client: r, Condition: r.condition, ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
+	completion := multipart.Completion{Client: r, Condition: r.condition, Envelope: r.getEnvelope(), ExpectedSize: -1, ExpectedChecksumType: r.Headers.Get("x-amz-checksum-type")}
 	if text, found := r.Headers.Lookup("x-amz-mp-object-size"); found {
 		var isValid bool
 		completion.ExpectedSize, isValid = parseOffset(text)

@@ -85,7 +85,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 	if body.delegatesMD5 {
 		put.Digest = body.md5Hash
 	}
-	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r, r.condition, confirmedBody{body, r}, body.size, metadata.DateHeaders
+	put.Client, put.Condition, put.Body, put.Size, put.DateHeaders = r.getWriteClient(), r.condition, confirmedBody{body, r}, body.size, metadata.DateHeaders
 	put.Finish = func(crc uint64) (string, error) {
 		attributes, err := body.finish(crc)
 		if err == nil && body.size == 0 {
@@ -95,6 +95,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 			// The bucket may have been deleted while the body arrived.
 			err = s.retainBucket(r.bucket)
 		}
+		attributes.Envelope = r.getEnvelope()
 		return attributes.Encode(), err
 	}
 	info, err := s.config.Store.Put(put)

@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -51,6 +52,8 @@ type request struct {
 	hasWaitedForFIN bool
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
+	// stampedWrite is nil unless the request is a write with a stamp.
+	stampedWrite *stamp.Write
 	// copyRunGuard is nil unless the request is a write with the token of a copy run.
 	copyRunGuard *copyrun.Guard
 	// storedSize is the size of the object or part that the request has stored, for the log.

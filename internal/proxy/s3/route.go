@@ -3,6 +3,7 @@ package s3
 import (
 	"strings"
 
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
@@ -37,6 +38,8 @@ type operation struct {
 	conditions conditionHeaders
 	// acceptsBodyTags says that the body may start with the tags of a new object.
 	acceptsBodyTags bool
+	// acceptsStamp says that the write may have stamp.WriteParameter.
+	acceptsStamp bool
 	// isFrequent marks the operations of the peak load. Their handlers must not retain a string of the request.
 	isFrequent bool
 	// index is the position in operations.
@@ -54,10 +57,12 @@ var (
 // operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
 	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
-	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, acceptsBodyTags: true, isFrequent: true},
-	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObjectTagging, isFrequent: true},
+	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, acceptsBodyTags: true, isFrequent: true, acceptsStamp: true},
+	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObjectTagging, isFrequent: true, acceptsStamp: true},
 	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
-	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, conditions: acceptsIfMatch},
+	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, conditions: acceptsIfMatch, acceptsStamp: true},
+	{name: "GetStampedObject", route: route{objectLevel, "GET", stamp.ReadSubresource}, handle: (*Server).getStampedObject, action: policy.GetObject},
+	{name: "HeadStampedObject", route: route{objectLevel, "HEAD", stamp.ReadSubresource}, handle: (*Server).getStampedObject, action: policy.GetObject},
 	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
 	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging, action: policy.DeleteObjectTagging},
 	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
@@ -68,7 +73,7 @@ var operations = []*operation{
 	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload, action: policy.PutObject, acceptsBodyTags: true},
 	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart, action: policy.PutObject},
 	{name: "UploadPartCopy", route: route{objectLevel, "PUT", "uploadId+copy"}, handle: (*Server).uploadPartCopy, action: policy.PutObject},
-	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
+	{name: "CompleteMultipartUpload", route: completeUploadRoute, handle: (*Server).completeMultipartUpload, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, acceptsStamp: true},
 	{name: "AbortMultipartUpload", route: route{objectLevel, "DELETE", "uploadId"}, handle: (*Server).abortMultipartUpload, action: policy.AbortUpload},
 	{name: "ListParts", route: route{objectLevel, "GET", "uploadId"}, handle: (*Server).listParts, action: policy.ListParts},
 	{name: "ListMultipartUploads", route: route{bucketLevel, "GET", "uploads"}, handle: (*Server).listMultipartUploads, action: policy.ListUploads},
@@ -132,7 +137,7 @@ func isSubresource(name string) bool {
 		"metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
 		"notification", "object-lock", "ownershipControls", "policy", "policyStatus", "publicAccessBlock",
 		"renameObject", "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
-		"torrent", "uploadId", "uploads", "versioning", "versions", "website", copyRunName,
+		"torrent", "uploadId", "uploads", "versioning", "versions", "website", copyRunName, stamp.ReadSubresource,
 		feedapi.FeedSubresource, feedapi.ChangesSubresource, feedapi.CursorSubresource:
 		return true
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"ecstore/internal/base/audit"
 	"ecstore/internal/base/format"
@@ -89,6 +90,8 @@ type Server struct {
 	documentBudget *transfer.Budget
 	// getStarter is the Store, or nil if that is no object.GetStarter.
 	getStarter object.GetStarter
+	// markerExtensions lets the concurrent stamped deletions of a bucket share one change of the catalog.
+	markerExtensions singleflight.Group
 	// rules maps a bucket name to its *bucketRules.
 	rules sync.Map
 }
@@ -204,6 +207,9 @@ func (s *Server) dispatch(r *request) error {
 			r.UseInterimProbes()
 		}
 		if err := s.parseWriteCondition(r); err != nil {
+			return err
+		}
+		if err := s.parseStamp(r); err != nil {
 			return err
 		}
 		if err := s.openCopyRunGuard(r); err != nil {

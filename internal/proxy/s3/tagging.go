@@ -21,6 +21,9 @@ func (s *Server) putObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
+	if r.stampedWrite != nil {
+		return s.mergeStampedTags(r, tags)
+	}
 	if err := s.config.Store.UpdateTags(r.getStoreKey(), tags, r); err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ var (
 	RequestTimeTooSkewed                 = Code{"RequestTimeTooSkewed", 403}
 	ServiceUnavailable                   = Code{"ServiceUnavailable", 503}
 	SignatureDoesNotMatch                = Code{"SignatureDoesNotMatch", 403}
+	StampRefused                         = Code{"StampRefused", 412}
 	SlowDown                             = Code{"SlowDown", 503}
 	XAmzContentSHA256Mismatch            = Code{"XAmzContentSHA256Mismatch", 400}
 )

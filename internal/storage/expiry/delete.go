@@ -46,7 +46,7 @@ func (s *Service) deleteCandidates(ctx context.Context, scan *bucketScan, batch 
 			return err
 		}
 		next, rules := &batch[index], &scan.rules
-		if next.storeKey != rules.keyPrefix+next.object.Key || !rules.IsExpired(&next.object, rules.now) {
+		if !next.isStampedMarker && (next.storeKey != rules.keyPrefix+next.object.Key || !rules.IsExpired(&next.object, rules.now)) {
 			grant.Release()
 			continue
 		}
@@ -64,6 +64,8 @@ func (s *Service) deleteCandidate(bucketName string, c *candidate) {
 	switch refusal, isReserved := errors.AsType[*change.ReservedError](err); {
 	case isReserved && c.reserved == nil:
 		c.reserved = refusal.Updates
+	case c.isStampedMarker:
+		// No client can see the marker, so neither the audit log nor the metrics count it.
 	case err != nil:
 		s.recordFailure("deleting an expired object", err)
 		s.AuditLogger.Info("object expiry unconfirmed", "bucket", bucketName, "key", c.object.Key, "bytes", c.object.Size, "error", err)

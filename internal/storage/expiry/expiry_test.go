@@ -105,9 +105,13 @@ func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *
 }
 
 func (f *fixture) putObjects(at time.Time, keys ...string) {
+	f.putMarkers(at, protocol.Marker{Size: 10}, keys...)
+}
+
+func (f *fixture) putMarkers(at time.Time, marker protocol.Marker, keys ...string) {
 	waiters := make([]engine.Waiter, len(keys))
 	for index, key := range keys {
-		state := protocol.State{Marker: &protocol.Marker{Size: 10}}
+		state := protocol.State{Marker: &marker}
 		state.ID.Version.Timestamp, waiters[index] = protocol.NewDataTimestamp(uint64(at.UnixNano())), engine.NewWaiter()
 		partition := protocol.PartitionID(object.GetPartitionIndex(key, partitionCount))
 		require.NoError(f, f.store.Submit(key, partition, &protocol.Mutation{Kind: protocol.MutationCommit, State: state}, nil, waiters[index]))
@@ -233,4 +237,21 @@ func TestRestartContinuesThePass(t *testing.T) {
 	f.owned = owned
 	f.service.runTurn(t.Context(), f.service.findNextScan())
 	require.ElementsMatch(t, keys[maxBatchLength:], f.deleted)
+}
+
+func TestMarkersOfStampedDeletionsExpireAfterADayWithoutRules(t *testing.T) {
+	f := newFixture(t)
+	f.bucket.Lifecycle, f.bucket.StampedMarkersUntil = "", f.now.Add(day)
+	stamped := protocol.Marker{Attributes: protocol.Envelope{IsHidden: true, Stamp: "stamp"}.Wrap("")}
+	f.putMarkers(written, stamped, "tiles:ID/old")
+	f.putMarkers(f.now.Add(time.Minute-day), stamped, "tiles:ID/recent")
+	f.putMarkers(written, protocol.Marker{Attributes: protocol.Envelope{IsHidden: true, Stamp: "stamp", HistoryID: protocol.HistoryID{Nanos: 1}}.Wrap("")}, "tiles:ID/versioned")
+	f.putMarkers(written, protocol.Marker{Size: 10, Attributes: protocol.Envelope{Stamp: "stamp"}.Wrap("")}, "tiles:ID/object")
+	f.runDueTurns()
+	require.Equal(t, []string{"tiles:ID/old"}, f.deleted)
+
+	f.now = f.bucket.StampedMarkersUntil
+	f.restartService()
+	f.runDueTurns()
+	require.Empty(t, f.service.scans, "the scans end at StampedMarkersUntil")
 }

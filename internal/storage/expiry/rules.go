@@ -25,6 +25,16 @@ type currentRules struct {
 	now time.Time
 	// confirmed is the local time before the rules were read.
 	confirmed time.Time
+	// hasStampedMarkers says that any key of the bucket can have the hidden marker of a stamped deletion.
+	hasStampedMarkers bool
+}
+
+// listPrefixes returns the ordered prefixes of the keys that can expire.
+func (r *currentRules) listPrefixes() []string {
+	if r.hasStampedMarkers {
+		return []string{""}
+	}
+	return r.ListExpiringPrefixes(r.now)
 }
 
 // isCurrent also asks the wall clock, because the monotonic one stops while the machine is suspended.
@@ -39,7 +49,7 @@ func (s *Service) readRules(ctx context.Context, scan *bucketScan) error {
 	started := time.Now()
 	bucket, err := s.Catalog.ReadCurrentBucket(ctx, scan.name)
 	switch {
-	case errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && bucket.Lifecycle == "":
+	case errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && bucket.Lifecycle == "" && !now.Before(bucket.StampedMarkersUntil):
 		return errNoRules
 	case err != nil:
 		return fmt.Errorf("read the rules: %w", err)
@@ -47,13 +57,15 @@ func (s *Service) readRules(ctx context.Context, scan *bucketScan) error {
 		return fmt.Errorf("read the servers' clocks: %w", clockError)
 	}
 	configuration := scan.rules.Configuration
-	if bucket.Lifecycle != scan.rules.document {
+	if bucket.Lifecycle == "" {
+		configuration = new(lifecycle.Configuration)
+	} else if bucket.Lifecycle != scan.rules.document {
 		if configuration, err = lifecycle.Parse(bucket.Lifecycle); err != nil {
 			return fmt.Errorf("parse the stored rules: %w", err)
 		}
 	}
 	keyPrefix := bucket.FormatKey("")
 	scan.hasNewRules = scan.hasNewRules || bucket.Lifecycle != scan.rules.document || keyPrefix != scan.rules.keyPrefix
-	scan.rules = currentRules{configuration, bucket.Lifecycle, keyPrefix, now, started}
+	scan.rules = currentRules{configuration, bucket.Lifecycle, keyPrefix, now, started, now.Before(bucket.StampedMarkersUntil)}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
@@ -56,6 +57,8 @@ type candidate struct {
 	storeKey string
 	state    protocol.StateID
 	object   lifecycle.Object
+	// isStampedMarker says that the key has no object, but the hidden marker of a stamped deletion, which needs no rule.
+	isStampedMarker bool
 	// reserved is nil until a deletion has failed with a change.ReservedError.
 	reserved *change.ReservedUpdates
 }
@@ -121,7 +124,7 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 		return nil, "", err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for _, prefix := range rules.ListExpiringPrefixes(rules.now) {
+	for _, prefix := range rules.listPrefixes() {
 		prefix = rules.keyPrefix + prefix
 		iterator.Seek(max(prefix, cursor))
 		for key, isFound := iterator.NextKey(); isFound && strings.HasPrefix(key, prefix); key, isFound = iterator.NextKey() {
@@ -152,6 +155,11 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 // appendIfExpired keeps an object whose tags cannot be decoded.
 func appendIfExpired(batch []candidate, rules *currentRules, item *engine.Item) []candidate {
 	state := &item.State.State
+	// In a versioned bucket, the marker of a stamped deletion has an ID and is an ordinary delete marker.
+	if envelope := state.GetEnvelope(); envelope.IsHidden && envelope.Stamp != "" && envelope.HistoryID.IsZero() &&
+		rules.now.Sub(state.ID.GetAgeOrigin()) >= catalog.StampedMarkerLifetime {
+		return append(batch, candidate{storeKey: item.Key, state: state.ID, isStampedMarker: true})
+	}
 	tags, err := metadata.DecodeTags(state.Values[protocol.RegisterTags])
 	if !state.IsVisible() || err != nil {
 		return batch

@@ -42,6 +42,8 @@ type config struct {
 	lacksHedgeBudget bool
 	// hasFeed runs readers of the change feed in two proxies.
 	hasFeed bool
+	// isReplica makes every change a stamped write or a merge of stamped tags.
+	isReplica bool
 
 	// streamsFragments makes objects large: a read opens their fragments, and sees no checksum.
 	streamsFragments bool

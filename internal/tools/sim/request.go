@@ -87,6 +87,8 @@ type clientRequest struct {
 	copied *protocol.State
 	// condition, if set, makes a PUT or a DELETE conditional.
 	condition *condition
+	// source is the state that a stamped request copies, and reachedAtStart is replicatedKey.reached at the start of the request.
+	source, reachedAtStart sourceState
 	// checkedVersion is the base to which the condition was last applied.
 	checkedVersion protocol.Version
 	// disconnectsAt, unless 0, is when the client stops waiting.
@@ -194,7 +196,7 @@ func (r *clientRequest) recordCall() {
 	c := r.cluster
 	c.sequence++
 	r.started, r.callSequence = c.now, c.sequence
-	r.key.history = append(r.key.history, r)
+	r.key.history, r.reachedAtStart = append(r.key.history, r), r.key.replica.reached
 	if c.trace != nil {
 		c.log("%v begins: known=%s cached=v%d", r, formatStateID(&r.known), r.cachedData)
 	}
@@ -210,6 +212,9 @@ func (r *clientRequest) recordReturn(outcome outcome) {
 	}
 	if c.trace != nil {
 		c.log("%v ends: %s", r, r.formatOutcome())
+	}
+	if c.config.isReplica {
+		r.checkStamps()
 	}
 	if r.onEnd != nil {
 		r.onEnd()

@@ -43,6 +43,8 @@ type Completion struct {
 	Client               object.Client
 	// Condition, if not nil, applies to the object's key. The upload stays in progress if it fails.
 	Condition *object.Condition
+	// Envelope is that of the object.
+	Envelope object.Envelope
 }
 
 // Complete joins the parts into the object and ends the upload. A repeated request never undoes a
@@ -154,7 +156,7 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	if attributes, err = buildAttributes(record, parts, completion); err != nil {
 		return attributes, err
 	}
-	attributes.UploadDigest = digest
+	attributes.UploadDigest, attributes.Envelope = digest, completion.Envelope
 	attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
 	request := object.ComposeRequest{
 		Key: u.Key, Client: completion.Client, Condition: completion.Condition, RecordKey: u.formatRecordKey(),

@@ -1,0 +1,113 @@
+// Package stamp orders the writes that copy an object from another cluster, so that they commute.
+// docs/design/replication.md explains the rules.
+package stamp
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/feed"
+)
+
+// The parts of the S3 API that carry stamps.
+const (
+	// ReadSubresource makes GetObject and HeadObject return Header and StoredHeader, also with the status 404.
+	ReadSubresource = "x-ecstore-read-stamp"
+	// WriteParameter has the stamp of a PutObject, CompleteMultipartUpload, PutObjectTagging or DeleteObject.
+	WriteParameter = "x-ecstore-stamp"
+	// ReplacesParameter has Write.Replaces, or Unreadable.
+	ReplacesParameter = "x-ecstore-replaces"
+	// Unreadable permits a write without a comparison, if the key cannot be read although its servers can.
+	Unreadable = "unreadable"
+	// Header has the stamp of the state that was read.
+	Header = "X-Ecstore-Stamp"
+	// StoredHeader has the stamp with which that state was written, if it has one.
+	StoredHeader = "X-Ecstore-Stored-Stamp"
+	// BucketHeader, in the response to HeadBucket, has a name that no other bucket has had. Only a cluster that supports stamps sends it.
+	BucketHeader = "X-Ecstore-Bucket-Id"
+)
+
+// Origin identifies one key of one bucket. Only the stamps of one origin have an order.
+type Origin [8]byte
+
+// Stamp is the position of a state in the history of its key. The zero Stamp stands for an object that was written without one.
+type Stamp struct {
+	Origin Origin
+	// Content is the sequencer of the state without its tags. It is zero for a key that has neither an object nor a tombstone.
+	Content feed.Sequencer
+	Tags    protocol.MetadataTimestamp
+}
+
+const encodedLength = len(Origin{}) + len(feed.Sequencer{}) + 16
+
+// New returns the stamp of the committed state id.
+func New(origin Origin, id protocol.StateID, isDeleted bool) Stamp {
+	if isDeleted {
+		// The metadata timestamps of a tombstone can differ between two reads.
+		id = protocol.StateID{Version: id.Version}
+	}
+	content := id.WithoutTags()
+	return Stamp{origin, feed.NewSequencer(&content), id.Metadata[protocol.RegisterTags]}
+}
+
+// GetStored returns the stamp of a version with envelope, including the tags that were merged into it with tagTimestamp.
+func GetStored(envelope protocol.Envelope, tagTimestamp protocol.MetadataTimestamp) Stamp {
+	stored := decodeStamp(envelope.Stamp)
+	if !stored.IsZero() && tagTimestamp.Compare(stored.Tags) > 0 {
+		stored.Tags = tagTimestamp
+	}
+	return stored
+}
+
+// IsZero reports whether s is the zero Stamp.
+func (s Stamp) IsZero() bool { return s == Stamp{} }
+
+// HasSameContent reports whether s and other differ at most in their tags.
+func (s Stamp) HasSameContent(other Stamp) bool {
+	return s.Origin == other.Origin && s.Content == other.Content
+}
+
+// Covers reports whether s has the origin of other, and is not older.
+func (s Stamp) Covers(other Stamp) bool {
+	return s.Origin == other.Origin && cmp.Or(s.compareContent(other), s.Tags.Compare(other.Tags)) >= 0
+}
+
+// HasNewerContent reports whether s has the origin of other, and a later content.
+func (s Stamp) HasNewerContent(other Stamp) bool {
+	return s.Origin == other.Origin && s.compareContent(other) > 0
+}
+
+func (s Stamp) compareContent(other Stamp) int { return bytes.Compare(s.Content[:], other.Content[:]) }
+
+// Encode returns the value of protocol.Envelope.Stamp. It omits the trailing zeros, and so has 24 bytes for most objects.
+func (s Stamp) Encode() string {
+	encoded := append(append(make([]byte, 0, encodedLength), s.Origin[:]...), s.Content[:]...)
+	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, s.Tags.Nanos()), s.Tags.Writer())
+	return strings.TrimRight(string(encoded), "\x00")
+}
+
+func decodeStamp(encoded string) (s Stamp) {
+	var padded [encodedLength]byte
+	copy(padded[:], encoded)
+	rest := padded[copy(s.Origin[:], padded[:]):]
+	rest = rest[copy(s.Content[:], rest):]
+	s.Tags = protocol.NewMetadataTimestamp(binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(rest[8:]))
+	return s
+}
+
+// String returns Encode in hexadecimal.
+func (s Stamp) String() string { return hex.EncodeToString([]byte(s.Encode())) }
+
+// Parse reverses String. The empty text is the zero Stamp.
+func Parse(text string) (Stamp, error) {
+	encoded, err := hex.DecodeString(text)
+	if err != nil || len(encoded) > encodedLength {
+		return Stamp{}, fmt.Errorf("the stamp %.128q is not at most %d bytes in hexadecimal", text, encodedLength)
+	}
+	return decodeStamp(string(encoded)), nil
+}

@@ -1,0 +1,189 @@
+package s3
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"ecstore/internal/base/format"
+	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
+)
+
+// computeOrigin returns the identity of bucket itself for the empty key.
+func computeOrigin(bucket *catalog.Bucket, key string) stamp.Origin {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(bucket.FormatKey(key)), uint64(bucket.Created.UnixNano())))
+	return stamp.Origin(digest[:])
+}
+
+// supportsStamps is false below version 4, where an older proxy would ignore the stamp of a write.
+func (s *Server) supportsStamps() bool { return s.config.Store.GetClusterVersion() >= format.Version4 }
+
+// getStampedObject is getObject with the stamps of the state that it finds.
+func (s *Server) getStampedObject(r *request) error {
+	if r.accessKey == nil {
+		return errAccessDenied
+	}
+	for _, parameter := range r.query {
+		if parameter.Name == "versionId" {
+			return s3err.InvalidArgument.Errorf("%s applies only to the current version, and excludes versionId", stamp.ReadSubresource)
+		}
+	}
+	r.preconditions = r.parseConditions()
+	result, err := s.config.Store.Get(object.GetRequest{
+		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", SelectRange: r.getRangeSelector(), NeedsStateID: true,
+	})
+	isAbsent := errors.Is(err, object.ErrNotFound)
+	if (err == nil || isAbsent) && s.admitCondition(r, r.key) == nil {
+		r.AddHeader(stamp.Header, stamp.New(computeOrigin(r.bucket, r.key), *result.StateID, isAbsent).String())
+		info := &result.Info
+		if hidden, isHidden := errors.AsType[*object.HiddenError](err); isHidden {
+			info = &hidden.Info
+		}
+		r.addStoredStamp(stamp.GetStored(info.GetEnvelope(), info.TagTimestamp))
+	}
+	return s.answerGet(r, &result, err)
+}
+
+func (r *request) addStoredStamp(stored stamp.Stamp) {
+	if !stored.IsZero() {
+		r.AddHeader(stamp.StoredHeader, stored.String())
+	}
+}
+
+// parseStamp sets r.stampedWrite and r.condition if a write has a stamp.
+func (s *Server) parseStamp(r *request) error {
+	text, hasStamp := r.query.Lookup(stamp.WriteParameter)
+	switch {
+	case !hasStamp:
+		return nil
+	case !r.operation.acceptsStamp || r.condition != nil:
+		return s3err.NotImplemented.Errorf("%s does not support %s, or not together with a condition", r.operation.name, stamp.WriteParameter)
+	case !s.supportsStamps():
+		return s3err.NotImplemented.Errorf("%s needs cluster version 4", stamp.WriteParameter)
+	}
+	write := &stamp.Write{IsDeletion: r.Method == "DELETE"}
+	var err error
+	write.Stamp, err = stamp.Parse(text)
+	replaces := r.query.Get(stamp.ReplacesParameter)
+	if err == nil && replaces != stamp.Unreadable {
+		write.Replaces, err = stamp.Parse(replaces)
+	}
+	if err != nil {
+		return s3err.InvalidArgument.Errorf("%v", err)
+	}
+	if write.Origin == (stamp.Origin{}) {
+		return s3err.InvalidArgument.Errorf("%s has no origin; expected the value of %s", stamp.WriteParameter, stamp.Header)
+	}
+	if _, hasVersion := r.query.Lookup("versionId"); hasVersion {
+		return s3err.InvalidArgument.Errorf("%s applies only to the current version, and excludes versionId", stamp.WriteParameter)
+	}
+	if err := s.admitCondition(r, r.key); err != nil {
+		return err
+	}
+	r.stampedWrite = write
+	if replaces == stamp.Unreadable && s.isUnreadable(r.getStoreKey()) {
+		return nil
+	}
+	r.condition = &object.Condition{GetDate: metadata.GetDate, DependsOnTags: write.DependsOnTags(), Evaluate: func(current *object.Info) error {
+		if current == nil {
+			return nil
+		}
+		return write.CheckReplacement(current.GetEnvelope(), current.TagTimestamp)
+	}}
+	return nil
+}
+
+// isUnreadable reports whether the servers of storeKey answer, and still refuse a read. Only an unconditional write can replace such a key.
+func (s *Server) isUnreadable(storeKey string) bool {
+	if _, err := s.config.Store.ReadClock(storeKey); err != nil {
+		return false
+	}
+	_, err := s.config.Store.Get(object.GetRequest{Key: storeKey, MetadataOnly: true})
+	return errors.Is(err, object.ErrUnavailable) && !errors.Is(err, protocol.ErrDeadline)
+}
+
+// getEnvelope returns the envelope of the version that r writes.
+func (r *request) getEnvelope() object.Envelope {
+	if r.stampedWrite == nil {
+		return object.Envelope{}
+	}
+	return r.stampedWrite.BuildEnvelope()
+}
+
+// unprobedClient is the client of a write that is harmless after its client has left, because its stamp orders it.
+type unprobedClient struct{ *request }
+
+// PollProbe implements object.Client.
+func (unprobedClient) PollProbe(*time.Duration) bool { return true }
+
+// getWriteClient saves a replicated write the round trip to the other site. A copy run keeps its probe, because
+// it can write beside other clients, whose objects have no stamps.
+func (r *request) getWriteClient() object.Client {
+	if r.stampedWrite != nil && r.condition != nil && r.copyRunGuard == nil {
+		return unprobedClient{r}
+	}
+	return r
+}
+
+func (s *Server) mergeStampedTags(r *request, tags string) error {
+	write := r.stampedWrite
+	err := s.config.Store.MergeTags(object.TagMergeRequest{
+		Key: r.getStoreKey(), Client: r.getWriteClient(), Tags: tags, Timestamp: write.Tags,
+		Check: func(current object.Info) error { return write.CheckTagMerge(current.GetEnvelope()) },
+	})
+	if errors.Is(err, object.ErrNotFound) {
+		return &stamp.RefusedError{}
+	} else if err != nil {
+		return err
+	}
+	return r.sendStatus(http.StatusOK)
+}
+
+func (s *Server) deleteStampedObject(r *request) error {
+	if err := s.extendMarkerExpiry(r); err != nil {
+		return err
+	}
+	attributes, headers := r.getEnvelope().Wrap(""), metadata.Headers{LastModified: r.now}
+	_, err := s.config.Store.Put(object.PutRequest{
+		Key: r.getStoreKey(), Client: r.getWriteClient(), Condition: r.condition, Body: strings.NewReader(""),
+		Headers: headers.Encode(), DateHeaders: metadata.DateHeaders, Finish: func(uint64) (string, error) { return attributes, nil },
+	})
+	if errors.Is(err, object.ErrNoSpace) {
+		// Full disks refuse the marker, as they refuse the delayed writes that it would stop. Only a deletion frees them.
+		err = s.deleteKey(r, r.key, r.condition)
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendStatus(http.StatusNoContent)
+}
+
+// extendMarkerExpiry keeps the storage servers looking for old stamped markers in the bucket. It changes the catalog about once a day.
+func (s *Server) extendMarkerExpiry(r *request) error {
+	const scanDuration, extensionInterval = 7 * 24 * time.Hour, 24 * time.Hour
+	end := r.now.Add(scanDuration).Truncate(extensionInterval).UTC()
+	if !r.bucket.StampedMarkersUntil.Before(end) {
+		return nil
+	}
+	_, err, _ := s.markerExtensions.Do(r.bucket.FormatKey(""), func() (any, error) {
+		return nil, s.config.Catalog.UpdateBucket(context.Background(), r.bucket, func(bucket *catalog.Bucket) {
+			if bucket.StampedMarkersUntil.Before(end) {
+				bucket.StampedMarkersUntil = end
+			}
+		})
+	})
+	// An earlier extension covers this marker too, so an outage of the control plane need not stop deletions.
+	if r.bucket.StampedMarkersUntil.After(r.now.Add(2 * catalog.StampedMarkerLifetime)) {
+		return nil
+	}
+	return convertCatalogError(err)
+}
