@@ -76,7 +76,7 @@ func SharesPlacementKey(prefix string) bool {
 }
 
 func hasNamespace(key string) bool {
-	return strings.HasPrefix(key, UploadNamespace) || strings.HasPrefix(key, PartNamespace)
+	return strings.HasPrefix(key, UploadNamespace) || strings.HasPrefix(key, PartNamespace) || IsEntryKey(key)
 }
 
 // GetPlacementKey returns the part of key that selects its partition.

@@ -144,6 +144,8 @@ type PutRequest struct {
 	Condition *Condition
 	// TagTimestamp is that of Tags. It needs Condition.
 	TagTimestamp TagTimestamp
+	// Versioning may be nil. With it, MayBeSuperseded applies only within an interval, and the returned attributes have the HistoryID.
+	Versioning *Versioning
 }
 
 // PartIdentity places an object in a later Compose. All sources of one Compose share UploadSeed.
@@ -184,6 +186,9 @@ type ComposeRequest struct {
 	GetDate func(headers string) time.Time
 	// Condition may be nil. If it fails, the record stays open for another Compose or a CancelCompose.
 	Condition *Condition
+	// Versioning may be nil. With it, a successful request passes the ID of its version to ReportID.
+	Versioning *Versioning
+	ReportID   func(HistoryID)
 }
 
 // GetRecordTags returns the tags that the object at a ComposeRequest.RecordKey was written with.

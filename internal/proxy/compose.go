@@ -31,6 +31,9 @@ func (p *Proxy) Compose(request object.ComposeRequest) error {
 	completion.GetDate = convertGetDate(request.GetDate)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", request.RecordKey, request.Attributes, joiner.marker.Checksum))
 	completion.RecordKey, completion.Version = request.RecordKey, protocol.VersionID(digest[:])
+	if request.Versioning != nil {
+		return p.composeVersion(&request, completion)
+	}
 	return classifyError(completion.Run())
 }
 

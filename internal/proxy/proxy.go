@@ -26,6 +26,8 @@ const (
 	streamMemory = 192 << 20
 	// inlineUploadMemory bounds the other uploads. Responses share its limit on pinned memory.
 	inlineUploadMemory = 128 << 20
+	// historyMemory bounds the copies between the heads and the entries of versioned keys.
+	historyMemory = 32 << 20
 	// assemblyMemory bounds the reads of objects up to one stripe.
 	assemblyMemory = 192 << 20
 )
@@ -64,18 +66,20 @@ type Proxy struct {
 	startTime      time.Time
 	clockAgreement change.ClockAgreement
 
-	streamBudget, inlineBudget *transfer.Budget
-	assemblyBudget             *transfer.AssemblyBudget
-	limiter                    *admission.Limiter
-	fetches                    *fetchLimiter
-	readSharer                 readSharer
-	putSharer, tagSharer       sharer
+	streamBudget, inlineBudget, historyBudget *transfer.Budget
+	assemblyBudget                            *transfer.AssemblyBudget
+	limiter                                   *admission.Limiter
+	fetches                                   *fetchLimiter
+	readSharer                                readSharer
+	putSharer, tagSharer                      sharer
 	// overwriteSharer has the PUTs whose only condition is that the key exists.
-	overwriteSharer     sharer
-	conditionalQueue    keyQueue
-	spareVotes          spareVotePolicy
-	copies, rangeCopies copyPolicy
-	lanes               lanePolicy
+	overwriteSharer sharer
+	// intervalSharer and versionTagSharer have the PUTs and tag updates of versioned keys.
+	intervalSharer, versionTagSharer sharer
+	conditionalQueue                 keyQueue
+	spareVotes                       spareVotePolicy
+	copies, rangeCopies              copyPolicy
+	lanes                            lanePolicy
 }
 
 var _ object.Store = (*Proxy)(nil)
@@ -88,6 +92,7 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer), startTime: time.Now(),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
+	p.historyBudget = transfer.NewBudget(historyMemory, config.SpoolDirectory)
 	if config.CacheBytes > 0 {
 		p.stripes = transfer.NewStripeCache(p.cache)
 	}
@@ -100,7 +105,7 @@ func New(config Config) *Proxy {
 	}
 	p.metrics.cacheLimit.Set(float64(config.CacheBytes))
 	// Conditional changes of a key run one after another, so without sharing they would wait for distant clients even longer.
-	p.overwriteSharer.maxProbeDelay = maxDistantProbeDelay
+	p.overwriteSharer.maxProbeDelay, p.intervalSharer.maxProbeDelay = maxDistantProbeDelay, maxDistantProbeDelay
 	p.lister = listing.NewLister(config.Cluster, p.Get)
 	return p
 }
@@ -132,7 +137,7 @@ func classifyError(err error) error {
 		return nil
 	case errors.Is(err, protocol.ErrNotFound):
 		return object.ErrNotFound
-	case isRefusal && !errors.Is(err, object.ErrNoSpace):
+	case isRefusal && !errors.Is(err, object.ErrNoSpace) && !errors.Is(err, object.ErrUnavailable):
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
 	return err

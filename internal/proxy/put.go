@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"ecstore/internal/base/admission"
@@ -46,7 +47,11 @@ func (c *writeCall) Recycle() { writeCalls.Put(c) }
 func (p *Proxy) Put(request object.PutRequest) (object.Info, error) {
 	condition := convertCondition(request.Condition)
 	marker := p.buildMarker(&request)
-	return p.writeVersion(&request, change.WriteOptions{Version: generateWriteVersionID(&request), Marker: marker, Condition: condition, TagTimestamp: request.TagTimestamp, DiscardsOnFailure: true}, nil)
+	options := change.WriteOptions{Version: generateWriteVersionID(&request), Marker: marker, Condition: condition, TagTimestamp: request.TagTimestamp, DiscardsOnFailure: true}
+	if request.Versioning != nil {
+		return p.putVersion(request, options)
+	}
+	return p.writeVersion(&request, options, nil)
 }
 
 // writeVersion stores the body of request with the layout of options.Marker. completeOptions, if not nil, is
@@ -64,6 +69,15 @@ func (p *Proxy) writeVersion(
 			return object.Info{}, err
 		}
 	}
+	return p.writeBody(budget, body, request, options, completeOptions)
+}
+
+// writeBody is writeVersion with the memory of budget, and with body in place of request.Body.
+func (p *Proxy) writeBody(
+	budget *transfer.Budget, body io.Reader, request *object.PutRequest, options change.WriteOptions,
+	completeOptions func(change.WriteOptions) (change.WriteOptions, error),
+) (object.Info, error) {
+	marker := options.Marker
 	if budget.IsUnderPressure() && p.cluster.IsUnresponsive(request.Key) {
 		return object.Info{}, errUnresponsive
 	}
@@ -111,6 +125,9 @@ func (p *Proxy) attemptWrite(
 ) (object.Info, error) {
 	marker := options.Marker
 	pieceNodes, err := p.receiveBody(call, request, &options)
+	if err == nil && request.Versioning != nil {
+		return p.commitVersion(call, request, options, pieceNodes)
+	}
 	// An upload takes its share of the operations only now, because its client may have been slow.
 	if err == nil && transfer.IsInline(marker) {
 		var ticket admission.Ticket
@@ -194,7 +211,7 @@ func estimateWriteOverhead(key string, options *change.WriteOptions) int {
 	return messageCount*(headerSize+len(key)) + len(options.Values[protocol.RegisterHeaders]) + len(options.Values[protocol.RegisterTags])
 }
 
-// executeWrite lands the last piece and commits.
+// executeWrite lands the last piece and commits. With options.LandOnly, it instead reduces options.Placements to the landed fragments.
 func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, options change.WriteOptions, pieceNodes *slotNodes) (object.Info, error) {
 	lane := p.lanes.chooseLane(options.Marker.Size)
 	run, plainWrite := &call.run, &call.write
@@ -229,7 +246,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		}
 	}
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
-	options.StoresCopy = options.Placements == nil && p.maySendCopy(options.Marker)
+	options.StoresCopy = options.Placements == nil && p.maySendCopy(options.Marker) && !object.IsEntryKey(key)
 	var write interface {
 		change.Change
 		GetInsufficientLanding() quorum.Placements
@@ -248,6 +265,10 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 			call.encoder.AddSlowSlots(options.Placements.FindServers() &^ landed.FindServers())
 		}
 		return object.Info{}, err
+	}
+	if options.LandOnly {
+		*options.Placements = plainWrite.GetLanded()
+		return object.Info{}, nil
 	}
 	// A key that is being read here would otherwise cost its next read a second round.
 	if transfer.IsInline(options.Marker) && p.cache.hasKey(key) {

@@ -19,6 +19,9 @@ type Condition struct {
 	EndedUpdates *ReservedUpdates
 	// GetDate, if not nil, returns the Modification.Time in the headers of a live state. It must not block.
 	GetDate func(current *protocol.State) time.Time
+	// CompleteProposal, if not nil, may change the attributes and the stored time of a version that is about to be proposed
+	// as the successor of base. If it is called several times, the last call is for the version that takes effect.
+	CompleteProposal func(proposed, base *protocol.State, wallNanos uint64)
 
 	// claimed, if not nil, is the base in the claim of a completion.
 	claimed *claimedBase

@@ -527,6 +527,9 @@ func (c *ConditionalChange) buildProposal() *protocol.Proposal {
 		*headers = w.options.DateHeaders(*headers, c.getModification(proposal.State.ID.Version, latest))
 	}
 	recordStoredTime(&proposal.State, &w.origin, c.wallNanos)
+	if c.check.CompleteProposal != nil {
+		c.check.CompleteProposal(&proposal.State, base, c.wallNanos)
+	}
 	return proposal
 }
 

@@ -83,6 +83,9 @@ func (c *Completion) Run() error {
 	return protocol.ErrContended
 }
 
+// GetPublished returns the state in which Run has found the object of another attempt, or the zero State.
+func (c *Completion) GetPublished() *protocol.State { return &c.published }
+
 func (c *Completion) resolveConflict(claim *uploadClaim) error {
 	switch err := c.resolveClaim(claim); {
 	case err == nil, err == errPublished && claim.Version.HasSameSuffix(c.Version):

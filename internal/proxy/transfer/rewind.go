@@ -145,6 +145,9 @@ func (p *pipeline) openDownload(e *Encoder, landed *quorum.Placements, marker *p
 	return d
 }
 
+// DiscardFragments removes the fragments of LandLeadingPieces, whose version must never be committed.
+func (e *Encoder) DiscardFragments() { e.pipeline.discardFragments() }
+
 // discardFragments ignores the outcomes. Repair collects the fragments that remain.
 func (p *pipeline) discardFragments() {
 	request := p.request

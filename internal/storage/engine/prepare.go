@@ -79,13 +79,14 @@ func (s *Store) resolveSources(o *operation) error {
 	s.runLoads(len(o.sources), func(index int) {
 		fragments[index], errs[index] = s.findSource(o.sources[index], o.Mutation.Fragment.Index)
 	})
-	var size int64
-	for index, fragment := range fragments {
-		if errs[index] != nil {
-			return errs[index]
+	for index := range fragments {
+		err := errs[index]
+		if err == nil {
+			o.Children, err = s.appendChildren(o.Children, &fragments[index])
 		}
-		size += fragment.Size
-		o.Children = append(o.Children, logrecord.Extent{End: size, Location: fragment.Location})
+		if err != nil {
+			return err
+		}
 	}
 	// o.Key aliases o.encoded, so the new encoding needs another buffer.
 	o.encoded = o.Encode(make([]byte, 0, cap(o.encoded)))

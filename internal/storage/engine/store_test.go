@@ -144,7 +144,6 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		"upload":        s.Apply("key", 0, newLand(1, 0), nil),
 		"piece_bytes":   s.Apply("key", 0, newLand(1, 0), &protocol.Upload{Data: make([]byte, MaxPieceBytes+1)}),
 		"piece_offset":  s.Apply("key", 0, newLand(1, 0), &protocol.Upload{Offset: -1}),
-		"source_key":    s.Apply("key", 0, newLand(1, 0), &protocol.Upload{Sources: []protocol.Source{{Key: "other"}}}),
 		"with sources":  s.Apply("key", 0, newLand(1, 0), &protocol.Upload{Sources: part, More: true}),
 		"value_length":  s.Apply("key", 0, oversized, nil),
 		"name_length":   s.PutRecord(strings.Repeat("n", 5000), nil, nil),

@@ -1,0 +1,176 @@
+// Package history keeps the versions of an S3 key in ordinary, linearizable keys. The head, which is the object's own key,
+// holds the current version. Each noncurrent version is an object at its entry key. A deleted version has a deletion record there.
+//
+// Two invariants keep every acknowledged change: the heads form one chain of conditional writes, and each head has an entry before
+// it is replaced. Where two requests race on a head and an entry, each writes one key and then reads the other, so one of them
+// sees both writes and finishes the work. The package does no I/O. docs/design/versioning.md gives the reasons.
+package history
+
+import (
+	"errors"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+)
+
+// maxAttemptCount bounds the repetitions of a procedure. Each is caused by the success of another request.
+const maxAttemptCount = 64
+
+// errChanged means that a key no longer has the state on which a step depends, so the procedure starts over.
+var errChanged = errors.New("the key has changed")
+
+// Lister is the part of object.Store that finds entries.
+type Lister interface {
+	List(request object.ListRequest) (object.ListPage, error)
+}
+
+// Keys runs the steps of one request. Each is linearizable, and after a protocol.Refusal may still take effect.
+// The errors of a condition or a check pass through. Only UpdateTags and WriteHidden check the client.
+type Keys interface {
+	Lister
+	// ReadState returns the current state, which need not be live.
+	ReadState(key string) (*protocol.State, error)
+	// CopyObject writes at key a version with the bytes, layout, attributes, headers, tags and tag timestamp of source. It fails with
+	// object.ErrSourceChanged if it finds that sourceKey has another version.
+	CopyObject(sourceKey string, source *protocol.State, key string, condition *change.Condition) error
+	// UpdateTags returns the state that it has committed. It fails with protocol.ErrNotFound unless the object is visible.
+	// check may be nil.
+	UpdateTags(key, tags string, check func(current *protocol.State) error) (*protocol.State, error)
+	// MergeTags has the effect of merge.Commit.
+	MergeTags(merge *change.TagMerge) error
+	// WriteHidden replaces the object at key by a hidden marker, without a condition.
+	WriteHidden(key string, envelope protocol.Envelope, headers string) error
+	// DeleteIf writes a tombstone.
+	DeleteIf(key string, condition *change.Condition) error
+	// ReadClock returns a time that the clocks of most servers of key have reached.
+	ReadClock(key string) (wallNanos uint64, _ error)
+	// WaitForDeadline returns when every operation that was running at its call has ended.
+	WaitForDeadline()
+	// GenerateNonce returns a random number.
+	GenerateNonce() uint64
+}
+
+// History is the versions of one key, as one request changes them.
+type History struct {
+	Keys Keys
+	// HeadKey is the store key of the object.
+	HeadKey string
+
+	// writtenRecord is the key of the deletion record that the request has written last, which needs no renewal.
+	writtenRecord string
+}
+
+func (h *History) formatEntryKey(id protocol.HistoryID) string {
+	return object.FormatEntryKey(h.HeadKey, id)
+}
+
+func getID(state *protocol.State) protocol.HistoryID { return state.GetEnvelope().HistoryID }
+
+func isRecord(state *protocol.State) bool { return state.GetEnvelope().IsDeletionRecord }
+
+// hasVersion reports whether state, that of a head or an entry, is the version with id.
+func hasVersion(state *protocol.State, id protocol.HistoryID) bool {
+	return state.IsLive() && !isRecord(state) && getID(state) == id
+}
+
+// requireVersion returns a check that fails with errChanged unless hasVersion.
+func requireVersion(id protocol.HistoryID) func(*protocol.State) error {
+	return func(current *protocol.State) error {
+		if !hasVersion(current, id) {
+			return errChanged
+		}
+		return nil
+	}
+}
+
+// requireUnchanged returns the condition that no write has replaced expected, a live state.
+func requireUnchanged(expected *protocol.State) *change.Condition {
+	return &change.Condition{Check: func(current *protocol.State, _ uint64) error {
+		if current.ID.Version != expected.ID.Version {
+			return errChanged
+		}
+		return nil
+	}}
+}
+
+// buildMerge returns the merge that gives the version of source, if key has that, the tags of source.
+func buildMerge(key string, source *protocol.State) *change.TagMerge {
+	return &change.TagMerge{
+		Key: key, Check: requireVersion(getID(source)),
+		Tags: source.Values[protocol.RegisterTags], Timestamp: source.ID.Metadata[protocol.RegisterTags],
+	}
+}
+
+// commitMerge fails with errChanged if the key lacks the version.
+func (h *History) commitMerge(merge *change.TagMerge) error {
+	err := h.Keys.MergeTags(merge)
+	if errors.Is(err, protocol.ErrNotFound) {
+		return errChanged
+	}
+	return err
+}
+
+// mergeTags gives current, a state of key that was just read, the tags of source if it has that version and older tags.
+func (h *History) mergeTags(key string, current, source *protocol.State) error {
+	merge := buildMerge(key, source)
+	if merge.Check(current) != nil || merge.IsContainedIn(current) {
+		return nil
+	}
+	return ignoreChange(h.commitMerge(merge))
+}
+
+// renewEntry restarts the age of the entry of source's version, so that it does not expire now, and merges the tags of source.
+func (h *History) renewEntry(source *protocol.State) error {
+	merge := buildMerge(h.formatEntryKey(getID(source)), source)
+	merge.RestartsAge = true
+	return h.commitMerge(merge)
+}
+
+// renewRecord precedes the replacement of a head that has a deletion record, which may be old if its request was interrupted. The record
+// must outlast the copies of that head that are still in progress.
+func (h *History) renewRecord(id protocol.HistoryID) error {
+	if mutation.IsDisabled("a deletion record is renewed before its version leaves the head") {
+		return nil
+	}
+	return h.commitMerge(&change.TagMerge{Key: h.formatEntryKey(id), RestartsAge: true, Check: func(current *protocol.State) error {
+		if !isRecord(current) {
+			return errChanged
+		}
+		return nil
+	}})
+}
+
+func isChange(err error) bool {
+	return errors.Is(err, errChanged) || errors.Is(err, object.ErrSourceChanged)
+}
+
+func ignoreChange(err error) error {
+	if isChange(err) {
+		return nil
+	}
+	return err
+}
+
+// repeatOnChange calls attempt until that ends without a change of a key.
+func repeatOnChange(attempt func(attemptIndex int) error) error {
+	for attemptIndex := range maxAttemptCount {
+		if err := attempt(attemptIndex); !isChange(err) {
+			return err
+		}
+	}
+	return protocol.ErrContended
+}
+
+// passReservedUpdates runs write, a change with condition. If that depends on the metadata and meets the reservation of a
+// failed update, it is repeated after the deadline of that update.
+func (h *History) passReservedUpdates(condition *change.Condition, write func(*change.Condition) error) error {
+	err := write(condition)
+	if refusal, isReserved := errors.AsType[*change.ReservedError](err); isReserved {
+		h.Keys.WaitForDeadline()
+		condition.EndedUpdates = refusal.Updates
+		return write(condition)
+	}
+	return err
+}

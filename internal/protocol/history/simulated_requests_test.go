@@ -1,0 +1,236 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+)
+
+// version is what the clients and the checks know about one write that has taken effect.
+type version struct {
+	headKey, content string
+	id               protocol.HistoryID
+	// isAcknowledged and isDeleted say that its write and a deletion have succeeded.
+	isAcknowledged, isDeleted bool
+	// mayBeDeleted says that a request may remove it, and mayBeExpired that expiry may, unless wasCurrentInRound.
+	mayBeDeleted, mayBeExpired, wasCurrentInRound bool
+	// isDropped says that a write has replaced it without keeping it. It then need not exist, nor have its tags.
+	isDropped bool
+	// tags is the highest timestamp of an acknowledged update.
+	tags protocol.MetadataTimestamp
+}
+
+func (v *version) mustExist() bool {
+	return v.isAcknowledged && !v.mayBeDeleted && !v.isDropped && (!v.mayBeExpired || v.wasCurrentInRound)
+}
+
+func (s *simulation) findVersion(headKey string, id protocol.HistoryID) *version {
+	return s.versions[slices.IndexFunc(s.versions, func(v *version) bool { return v.headKey == headKey && v.id == id })]
+}
+
+// findStored returns the state that a read of v would return now, or nil. It shares no code with the package.
+func (s *simulation) findStored(v *version) *protocol.State {
+	for _, key := range []string{v.headKey, object.FormatEntryKey(v.headKey, v.id)} {
+		state := s.states[key]
+		if envelope := state.GetEnvelope(); state.IsLive() && !envelope.IsDeletionRecord && envelope.HistoryID == v.id {
+			return &state
+		}
+	}
+	return nil
+}
+
+// checkState requires the guarantees in every state, so each step is a possible crash.
+func (s *simulation) checkState() {
+	for _, v := range s.versions {
+		head, stored := s.states[v.headKey], s.findStored(v)
+		if stored == nil {
+			if v.mustExist() {
+				s.fail("version %+v is lost", *v)
+			}
+			v.isAcknowledged, v.isDeleted = false, v.isDeleted || !v.mayBeDeleted && !v.isDropped // It has expired.
+			continue
+		}
+		order := v.id.Compare(head.GetEnvelope().HistoryID)
+		v.wasCurrentInRound = v.wasCurrentInRound || head.IsLive() && order == 0
+		switch _, content := protocol.SplitEnvelope(stored.Marker.Attributes); {
+		case content != v.content:
+			s.fail("version %+v has content=%q", *v, content)
+		case v.isDeleted:
+			s.fail("version %+v is visible after its deletion", *v)
+		case v.isDropped:
+		case order > 0 || !head.IsLive():
+			s.fail("version %+v is newer than the head", *v)
+		case stored.ID.Metadata[protocol.RegisterTags].Compare(v.tags) < 0:
+			s.fail("version %+v has lost its tags", *v)
+		}
+	}
+}
+
+// request is one client request on the key of history.
+type request struct {
+	*simulatedKeys
+	history *History
+}
+
+var requestKinds = []func(*request){
+	(*request).putVersion, (*request).deleteVersion, (*request).deleteVersion, (*request).updateTags, (*request).updateTags,
+	(*request).expireEntry, (*request).readVersion, (*request).listVersions,
+}
+
+func (s *simulation) drawRequest() func(*request) {
+	for {
+		if index := s.random.IntN(len(requestKinds)); s.random.IntN(4) < s.requestWeights[index] {
+			return requestKinds[index]
+		}
+	}
+}
+
+// drawVersion prefers the newest versions that exist, on which the races are.
+func (r *request) drawVersion() *version {
+	var drawn *version
+	for _, v := range slices.Backward(r.versions) {
+		if v.headKey == r.history.HeadKey && (drawn == nil || r.findStored(v) != nil) {
+			drawn = v
+			if r.drawChance(0.5) && (r.findStored(v) != nil || r.drawChance(0.1)) {
+				break
+			}
+		}
+	}
+	return drawn
+}
+
+func (r *request) putVersion() {
+	v, versioning := &version{headKey: r.history.HeadKey, content: strconv.FormatUint(r.random.Uint64(), 36)}, r.versioning
+	envelope := protocol.Envelope{IsHidden: r.drawChance(0.2)}
+	if envelope.IsHidden {
+		versioning.Interval = 0
+	}
+	proposed := protocol.State{Marker: &protocol.Marker{Attributes: envelope.Wrap(v.content)}}
+	id, err := r.history.Replace(Replacement{Versioning: versioning, IsWriteCheap: r.drawChance(0.3), Write: func(condition *change.Condition) error {
+		return r.writeIf(v.headKey, proposed, condition, func(base, committed *protocol.State) {
+			v.id = committed.GetEnvelope().HistoryID
+			r.recordSuccessor(v, base, versioning)
+		})
+	}})
+	if err != nil {
+		return
+	}
+	v.isAcknowledged = true
+	if id != v.id || id.IsNull() != versioning.WritesNull {
+		r.fail("version %+v was acknowledged with id=%v", *v, id)
+	}
+	for _, other := range r.versions {
+		if versioning.WritesNull && !r.mayHaveSeveralNulls && other != v && other.headKey == v.headKey && other.id.IsNull() && r.findStored(other) != nil {
+			r.fail("the null version %+v remains", *other)
+		}
+	}
+}
+
+// recordSuccessor notes which versions the write of v over base may remove.
+func (r *request) recordSuccessor(v *version, base *protocol.State, versioning object.Versioning) {
+	if base.IsLive() {
+		replaced := r.findVersion(v.headKey, base.GetEnvelope().HistoryID)
+		getInterval := func(id protocol.HistoryID) time.Time {
+			return time.Unix(0, int64(id.Nanos)).Truncate(versioning.Interval)
+		}
+		replaced.isDropped = replaced.isDropped || versioning.WritesNull && replaced.id.IsNull() ||
+			!versioning.WritesNull && versioning.Interval > 0 && getInterval(replaced.id).Equal(getInterval(v.id))
+	}
+	for _, other := range r.versions {
+		other.mayBeDeleted = other.mayBeDeleted || versioning.WritesNull && other.headKey == v.headKey && other.id.IsNull()
+	}
+	r.versions = append(r.versions, v)
+}
+
+func (r *request) deleteVersion() {
+	v := r.drawVersion()
+	v.mayBeDeleted = true
+	isResolved := false
+	err := r.history.DeleteVersion(v.id, func(found *protocol.State) error {
+		// The zero ID selects whichever version is null, and all older ones.
+		isResolved = found == nil && !r.mayBeSuspended || found != nil && getID(found) == v.id || !v.id.IsZero()
+		for _, other := range r.versions {
+			other.mayBeDeleted = other.mayBeDeleted || v.id.IsZero() && other.headKey == v.headKey && other.id.IsNull()
+		}
+		return nil
+	})
+	v.isDeleted = v.isDeleted || err == nil && isResolved
+}
+
+func (r *request) updateTags() {
+	var requested *protocol.HistoryID
+	if r.drawChance(0.6) {
+		requested = &r.drawVersion().id
+	}
+	var updated protocol.State
+	r.onUpdate = func(state *protocol.State) { updated = *state }
+	id, err := r.history.UpdateTags(requested, "tags")
+	if err != nil {
+		return
+	}
+	if requested != nil && !requested.IsZero() && id != *requested || id != updated.GetEnvelope().HistoryID {
+		r.fail("the update of id=%v has changed id=%v", requested, id)
+	}
+	if v, timestamp := r.findVersion(r.history.HeadKey, id), updated.ID.Metadata[protocol.RegisterTags]; timestamp.Compare(v.tags) > 0 {
+		v.tags = timestamp
+	}
+}
+
+func (r *request) expireEntry() {
+	v := r.drawVersion()
+	v.mayBeExpired = true
+	_, _ = r.history.ExpireEntry(v.id, func(*protocol.State) (bool, error) { return true, nil }) // checkState judges the effect.
+}
+
+func (r *request) readVersion() {
+	v := r.drawVersion()
+	before := *v
+	switch _, state, err := r.history.FindVersion(v.id); {
+	case errors.Is(err, protocol.ErrNotFound):
+		if before.isAcknowledged && v.mustExist() {
+			r.fail("a read has missed version %+v", *v)
+		}
+	case err != nil, getID(state) != v.id && v.id.IsZero():
+	case getID(state) != v.id || before.isDeleted:
+		r.fail("a read of version %+v has returned id=%v", before, getID(state))
+	case state.ID.Metadata[protocol.RegisterTags].Compare(before.tags) < 0 && !v.isDropped:
+		r.fail("a read of version %+v has returned older tags", before)
+	}
+}
+
+// listVersions takes pages as a client does, each of which resumes after the last version of the previous one.
+func (r *request) listVersions() {
+	before := make([]version, len(r.versions))
+	for index, v := range r.versions {
+		before[index] = *v
+	}
+	var listed []*version
+	request := ListRequest{ListRequest: object.ListRequest{Prefix: "b/", Limit: drawOne(r.random, 1, 2, 10)}}
+	for isTruncated := true; isTruncated; {
+		isTruncated = false
+		for item, err := range ListVersions(r.simulatedKeys, request) {
+			if err != nil {
+				return
+			}
+			v := r.findVersion(item.Key, item.Info.GetEnvelope().HistoryID)
+			if last := len(listed) - 1; last >= 0 && (listed[last].headKey > v.headKey || listed[last].headKey == v.headKey && listed[last].id.Compare(v.id) <= 0) {
+				r.fail("a listing has version %+v after %+v", *v, *listed[last])
+				return
+			}
+			listed, request.StartAfter, request.AfterID = append(listed, v), v.headKey, &v.id
+			if isTruncated = r.drawChance(0.2); isTruncated {
+				break
+			}
+		}
+	}
+	for index, old := range before {
+		if isListed := slices.Contains(listed, r.versions[index]); isListed && old.isDeleted || !isListed && old.isAcknowledged && r.versions[index].mustExist() {
+			r.fail("a listing has is_listed=%t for version %+v", isListed, old)
+		}
+	}
+}

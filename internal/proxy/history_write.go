@@ -1,0 +1,152 @@
+package proxy
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"ecstore/internal/coordinator"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/history"
+	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/proxy/transfer"
+	"ecstore/internal/rpc"
+)
+
+// A versioned write repeats its conditional write of the head until that succeeds. A body of one piece is still in memory then. A longer one
+// is staged: it lands once under a key that never gets a marker, and each attempt links those fragments.
+
+// stagingSuffix is no suffix of a part.
+const stagingSuffix = "staged"
+
+// putVersion is Put for a request with Versioning.
+func (p *Proxy) putVersion(request object.PutRequest, options change.WriteOptions) (object.Info, error) {
+	request.Key = object.FormatPartKey(request.Key, stagingSuffix)
+	return p.writeVersion(&request, options, nil)
+}
+
+// versionWrite is a versioned Put whose body has been received.
+type versionWrite struct {
+	proxy      *Proxy
+	call       *writeCall
+	request    *object.PutRequest
+	options    change.WriteOptions
+	pieceNodes *slotNodes
+	headKey    string
+	// isStaged says that all pieces have landed, at options.Placements.
+	isStaged bool
+	info     object.Info
+}
+
+// commitVersion follows receiveBody for the request of putVersion.
+func (p *Proxy) commitVersion(call *writeCall, request *object.PutRequest, options change.WriteOptions, pieceNodes *slotNodes) (_ object.Info, err error) {
+	marker, versioning := options.Marker, request.Versioning
+	w := versionWrite{proxy: p, call: call, request: request, options: options, pieceNodes: pieceNodes, headKey: object.GetPlacementKey(request.Key)}
+	if versioning.Interval == 0 || !request.MayBeSuperseded || request.Condition != nil || !transfer.IsInline(marker) {
+		_, err = w.replaceHead(request.Client)
+		return w.info, err
+	}
+	// A superseded write is replaced in the same interval, so its version would be dropped anyway.
+	envelope, content := protocol.SplitEnvelope(marker.Attributes)
+	envelope.HistoryID = protocol.HistoryID{Nanos: uint64(p.now().UnixNano()), Nonce: rand.Uint64() | 1}
+	w.info = object.Info{Size: marker.Size, Checksum: marker.Checksum, Attributes: envelope.Wrap(content)}
+	headers, err := p.intervalSharer.shareWrite(w.headKey, request.Client, w.replaceHead)
+	w.info.Headers = headers
+	return w.info, err
+}
+
+// replaceHead is a writeFunc that sets w.info.
+func (w *versionWrite) replaceHead(client object.Client) (headers string, _ error) {
+	p := w.proxy
+	defer p.conditionalQueue.enter(w.headKey)()
+	versions, keys := p.openHistory(w.headKey, nil)
+	replacement := history.Replacement{Versioning: *w.request.Versioning, Condition: w.options.Condition}
+	replacement.IsWriteCheap = w.options.Placements == nil && (replacement.Interval > 0 || replacement.WritesNull)
+	replacement.Write = func(condition *change.Condition) (err error) {
+		var info object.Info
+		if w.options.Placements == nil {
+			info, err = w.writePiece(client, condition)
+		} else {
+			info, err = w.linkStagedBody(client, condition)
+		}
+		if err == nil {
+			w.info, keys.hasTakenEffect = info, true
+		}
+		return err
+	}
+	_, err := versions.Replace(replacement)
+	if w.isStaged && w.call.findLanded == nil {
+		w.call.encoder.DiscardFragments()
+	}
+	if err != nil && keys.hasTakenEffect {
+		err = keys.classifyError(err)
+	}
+	return w.info.Headers, err
+}
+
+// writePiece is one attempt for a body of one piece.
+func (w *versionWrite) writePiece(client object.Client, condition *change.Condition) (object.Info, error) {
+	p, options := w.proxy, w.options
+	if transfer.IsInline(options.Marker) {
+		ticket, err := p.admitWrite(w.headKey)
+		if err != nil {
+			return object.Info{}, err
+		}
+		defer ticket.Finish()
+		ticket.AddCost(options.Marker.Size / bytesPerCost)
+	}
+	options.Version, options.Condition = generateVersionID(), condition
+	return p.executeWrite(w.call, w.headKey, client, options, nil)
+}
+
+// linkStagedBody is one attempt for a body of several pieces. If servers are lost, it lets writeBody read the staged body back.
+func (w *versionWrite) linkStagedBody(client object.Client, condition *change.Condition) (object.Info, error) {
+	p, options := w.proxy, w.options
+	if !w.isStaged {
+		staging := options
+		staging.Condition, staging.LandOnly = nil, true
+		if _, err := p.executeWrite(w.call, w.request.Key, client, staging, w.pieceNodes); err != nil {
+			return object.Info{}, err
+		}
+		w.isStaged = true
+	}
+	staged := *options.Placements
+	run := &coordinator.Run{Attacher: sourceList{{Key: w.request.Key, Version: options.Version}}}
+	options.Version, options.Condition, options.Placements, options.Origin = generateVersionID(), condition, new(staged), p.getOrigin(client)
+	options.Marker = new(*options.Marker)
+	write := change.NewConditionalChange(run.Prepare(p.cluster, w.headKey, rpc.LaneBulk, coordinator.PurposeWrite), options)
+	if err := run.Execute(write); err != nil {
+		if landed := write.GetInsufficientLanding(); errors.Is(err, protocol.ErrNotLanded) || errors.Is(err, protocol.ErrDeadline) && landed.FindServers() != 0 {
+			w.call.findLanded = func() quorum.Placements { return staged }
+			w.call.encoder.AddSlowSlots(staged.FindServers() &^ landed.FindServers())
+		}
+		return object.Info{}, err
+	}
+	return buildInfo(write.Result()), nil
+}
+
+// composeVersion runs the completion of a request with Versioning. A failed condition leaves the upload open for the next attempt.
+func (p *Proxy) composeVersion(request *object.ComposeRequest, completion change.Completion) error {
+	versions, keys := p.openHistory(request.Key, nil)
+	var published *protocol.State
+	id, err := versions.Replace(history.Replacement{
+		// A repeated request finds its own object as the head, which must not be archived.
+		Versioning: *request.Versioning, Condition: completion.Condition, IsWriteCheap: true,
+		Write: func(condition *change.Condition) error {
+			attempt := completion
+			attempt.Condition, condition.GetDate = condition, completion.GetDate
+			err := attempt.Run()
+			published, keys.hasTakenEffect = attempt.GetPublished(), err == nil
+			return err
+		},
+	})
+	if err != nil {
+		return keys.classifyError(err)
+	}
+	if published.IsLive() {
+		id = published.GetEnvelope().HistoryID
+	}
+	request.ReportID(id)
+	return nil
+}
