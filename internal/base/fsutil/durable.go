@@ -4,6 +4,7 @@ package fsutil
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -20,6 +21,10 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 
 // WriteStream is WriteFile for the content that write produces. If write fails, path is unchanged.
 func WriteStream(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	// The rename would replace a device or a pipe by a regular file, instead of writing to it.
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("path=%q exists and is not a regular file", path)
+	}
 	return publishFile(path, mode, write, (*renameio.PendingFile).CloseAtomicallyReplace)
 }
 

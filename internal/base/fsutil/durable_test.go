@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,13 @@ func TestFailedWritesLeaveTheFileUnchanged(t *testing.T) {
 		return io.ErrUnexpectedEOF
 	}), io.ErrUnexpectedEOF)
 	requireOnlyFile(t, path, "first")
+}
+
+func TestWriteFileKeepsANamedPipe(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	require.ErrorContains(t, WriteFile(path, []byte("content"), 0o600), "not a regular file")
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, fs.ModeNamedPipe, info.Mode().Type())
 }
