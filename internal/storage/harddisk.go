@@ -1,6 +1,9 @@
 package storage
 
-import "ecstore/internal/protocol"
+import (
+	"ecstore/internal/protocol"
+	"ecstore/internal/rpc"
+)
 
 // maxHardDiskWorkerCount fills the command queue of a SATA disk. Further reads wait in the order of their priorities.
 const maxHardDiskWorkerCount = 32
@@ -19,4 +22,15 @@ func (e *exchange) switchWorkers(fragment *protocol.Fragment) (isSwitched bool) 
 	previous := e.workers
 	e.workers = e.server.selectWorkers(fragment)
 	return e.workers != previous
+}
+
+// replyAfterBacklog sends the reply to a large land once the hard disk has caught up. To the protocol that is a delay of the
+// network. The send windows of the proxies bound the number of such replies.
+func (e *exchange) replyAfterBacklog() {
+	store, call, reply := e.server.store, e.call, rpc.Bytes(e.AppendTo(nil))
+	e.isDelayed = false
+	go func() {
+		store.WaitForBacklog()
+		call.Reply(reply)
+	}()
 }

@@ -14,6 +14,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/rpc/wire"
+	"ecstore/internal/testutil/virtualtime"
 )
 
 func TestReadsOfTheHardDiskLeaveTheWorkersOfTheTiles(t *testing.T) {
@@ -55,4 +56,44 @@ func TestReadsOfTheHardDiskLeaveTheWorkersOfTheTiles(t *testing.T) {
 		reply := f.requireOK(withKey(tileKey, newRead(fetchDurable)))
 		require.Len(t, reply.Fragments, 1, fmt.Sprint("stalled_count=", 2*index))
 	}
+}
+
+func TestBacklogOfTheHardDiskDelaysOnlyLargeLands(t *testing.T) {
+	virtualtime.Test(t, testBacklogOfTheHardDiskDelaysOnlyLargeLands)
+}
+
+func testBacklogOfTheHardDiskDelaysOnlyLargeLands(t *testing.T) {
+	const quotaBytes, largeBytes, minDelay = 64 << 20, 1 << 20, 250 * time.Millisecond
+	f := newFixture(t)
+	f.Stop()
+	resumed := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	f.FS = errorfs.Wrap(f.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(operation.Path, "store/segments/") {
+			<-resumed
+		}
+		return nil
+	}))
+	f.FlashDirectory, f.FlashQuotaBytes = "flash", quotaBytes
+	require.NoError(t, f.FS.MkdirAll(f.FlashDirectory, 0o700))
+	f.Start(protocol.ReplicaVoter)
+	var number byte
+	timeLand := func(size int) time.Duration {
+		number++
+		start := time.Now()
+		f.requireOK(newLand(number, 0, newFragment(number, size)))
+		return time.Since(start)
+	}
+
+	require.Less(t, timeLand(largeBytes), minDelay)
+	for range quotaBytes / 8 / largeBytes {
+		timeLand(largeBytes)
+	}
+	require.Greater(t, timeLand(largeBytes), minDelay)
+	require.Less(t, timeLand(1000), minDelay)
+
+	// A delayed reply is sent as soon as the hard disk has caught up.
+	time.AfterFunc(minDelay/2, resume)
+	require.InDelta(t, minDelay/2, timeLand(largeBytes), float64(minDelay/4))
 }

@@ -2,11 +2,9 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/logrecord"
@@ -28,16 +26,11 @@ const (
 	// With bulkGarbageShare, uniform overwrites write each byte 1.7 times. With busyGarbageShare they would write it 3.2 times.
 	bulkGarbageShare = 0.5
 
-	// The next four constants are shares of the flash capacity. Above spillShare, small records move to the hard disk. The
+	// The next two constants are shares of the flash capacity. Above spillShare, small records move to the hard disk. The
 	// rest is for their garbage, and for the large records that have yet to move.
 	spillShare = 2.0 / 3
 	// Below promotionShare, small records move from the hard disk to flash.
 	promotionShare = 0.5
-	// Large fragments are refused while the unsorted segments exceed maxBacklogShare, so that they leave space for small ones.
-	maxBacklogShare = 1.0 / 8
-	// Large records also leave smallReserveShare unused, since admitted uploads and segments in their grace period can fill the
-	// rest. New large fragments leave twice that, which is less than spillShare and its garbage leave.
-	smallReserveShare = 1.0 / 16
 
 	// An idle store seals a log segment that has 1/idleSealDivisor of its size in live bytes, so that its large records move.
 	idleSealDivisor = 32
@@ -59,8 +52,9 @@ type bulkTier struct {
 
 	// readCount counts the blocking reads of fragments, and begunSegmentCount the segments that both writers have begun in this boot.
 	readCount, begunSegmentCount atomic.Int64
-	// isBacklogged refuses large fragments, and isFailing says that the latest write has failed.
-	isBacklogged, isFailing   atomic.Bool
+	backlog                      moveBacklog
+	// isFailing says that the latest write has failed.
+	isFailing                 atomic.Bool
 	movedBytes, promotedBytes atomic.Int64
 }
 
@@ -76,36 +70,21 @@ func newBulkTier(s *Store) *bulkTier {
 // isLargeRecord reports whether the fragment, piece or composition r belongs on the hard disk. Every record of a blob does,
 // however short, so that the loss of the flash device leaves the blob whole.
 func isLargeRecord(r *logrecord.Record) bool {
-	limit := maxSmallObjectBytes/protocol.DataFragmentCount + checksumSlackBytes
-	if r.Mutation.Fragment.HasCopy {
-		limit *= protocol.DataFragmentCount
+	return r.BelongsToBlob() || len(r.Data) > getSmallDataLimit(r.Mutation.Fragment.HasCopy)
+}
+
+// getSmallDataLimit returns the most fragment bytes of a small record.
+func getSmallDataLimit(hasCopy bool) int {
+	const limit = maxSmallObjectBytes/protocol.DataFragmentCount + checksumSlackBytes
+	if hasCopy {
+		return limit * protocol.DataFragmentCount
 	}
-	return r.BelongsToBlob() || len(r.Data) > limit
+	return limit
 }
 
 // IsOnHardDisk reports whether the store has a flash directory, and a read of fragment may wait for its hard disk.
 func (s *Store) IsOnHardDisk(fragment *protocol.Fragment) bool {
 	return s.bulk != nil && (logrecord.IsBlobLocation(fragment.Location) || s.segments.findTier(fragment.Location.Segment) == &s.bulk.tier)
-}
-
-// checkBacklog refuses the large record o while the hard disk is behind, or while the flash has space only for small ones. The
-// further pieces of an upload are refused last, because that wastes the earlier ones.
-func (s *Store) checkBacklog(o *operation) error {
-	if s.bulk == nil || !o.HasFragmentBytes() || !isLargeRecord(&o.Record) || object.IsCatalogKey(o.Key) {
-		return nil
-	}
-	reservedShare := smallReserveShare
-	if o.PieceOffset == 0 {
-		if s.bulk.isBacklogged.Load() {
-			return fmt.Errorf("%w: the records that have yet to move to the hard disk exceed share=%.3f of the flash quota", ErrOverloaded, maxBacklogShare)
-		}
-		reservedShare *= 2
-	}
-	spareBytes := s.capacity.getUnclaimedBytes() - s.queue.getStatus().byteCount - int64(len(o.encoded))
-	if float64(spareBytes) < reservedShare*float64(s.capacity.disk.Load().capacityBytes) {
-		return fmt.Errorf("%w: spare_bytes=%d of the flash quota are reserved for small objects", ErrOverloaded, spareBytes)
-	}
-	return nil
 }
 
 // noteWrite returns err, the result of a write by a compaction.

@@ -258,7 +258,7 @@ func wrapHardDiskWrites(intercept func() error) vfs.FS {
 func fillBacklog(t *testing.T, s *Store) (largeCount int) {
 	for ; ; largeCount++ {
 		err := landInPieces(s, fmt.Sprint("large", largeCount), 1, largeFragmentBytes, MaxPieceBytes)
-		if errors.Is(err, ErrOverloaded) && s.bulk.isBacklogged.Load() {
+		if errors.Is(err, ErrOverloaded) && s.bulk.backlog.isFull.Load() {
 			break
 		}
 		require.NoError(t, err)

@@ -138,7 +138,7 @@ func (a *capacityAccount) divideSpace(disk *diskSpace) (spareBytes int64) {
 		disk.isFull = bulk.isFull || growthBytes < 0
 		disk.isNearFull = bulk.isNearFull || growthBytes < indexBytes/nearFullDivisor
 		disk.sortedShare = float64(liveBytes-unsortedBytes+indexBytes+controlBytes) / float64(disk.capacityBytes)
-		s.bulk.isBacklogged.Store(float64(unsortedBytes) > maxBacklogShare*float64(disk.capacityBytes))
+		s.bulk.backlog.updateState(disk.capacityBytes, unsortedBytes, fileBytes-liveBytes, spareBytes)
 		return spareBytes
 	}
 	growthBytes -= liveBytes + liveBytes/garbageDivisor

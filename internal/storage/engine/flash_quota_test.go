@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -41,4 +42,33 @@ func TestFreeFilesAboveTheQuotaAreNoSpareSpace(t *testing.T) {
 	s.mutex.Unlock()
 	s.capacity.checkFreeSpace()
 	require.Negative(t, s.capacity.getUnclaimedBytes())
+}
+
+func TestGrowingSegmentsReplaceFreeFilesWithinTheQuota(t *testing.T) {
+	const freeFileCount = 100
+	s := openWithoutCompactors(t)
+	// Short free files take most of the quota, and each long record then enlarges one of them.
+	for id := range uint64(freeFileCount) {
+		file, err := s.fs.Create(s.primary.getPath(id+1), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(make([]byte, s.options.SegmentBytes))
+		require.NoError(t, errors.Join(err, file.Close()))
+		s.mutex.Lock()
+		s.primary.free = append(s.primary.free, freeFile{id: id + 1, fileBytes: s.options.SegmentBytes})
+		s.mutex.Unlock()
+	}
+	piece := protocol.Upload{Data: make([]byte, testQuotaBytes/8), More: true}
+	for range 5 {
+		require.NoError(t, s.Apply("large", testPartition, newLand(1, 0), &piece))
+		piece.Offset += int64(len(piece.Data))
+		ids, err := s.primary.listFiles()
+		require.NoError(t, err)
+		var fileBytes int64
+		for _, id := range ids {
+			info, err := s.fs.Stat(s.primary.getPath(id))
+			require.NoError(t, err)
+			fileBytes += info.Size()
+		}
+		require.Less(t, fileBytes, int64(testQuotaBytes))
+	}
 }

@@ -73,16 +73,11 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
 	t := w.active.tier
+	t.growSegment(w.active, int64(w.offset)+int64(len(data)))
 	call := t.monitor.BeginCall()
 	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes, w.overlays...)
 	t.monitor.EndCall(call)
 	w.overlays = nil
-	s.mutex.Lock()
-	if growth := int64(w.offset) + int64(len(data)) - w.active.fileBytes; growth > 0 {
-		w.active.fileBytes += growth
-		t.fileBytes += growth
-	}
-	s.mutex.Unlock()
 	if err != nil {
 		err = fmt.Errorf("append to segment=%016x at offset=%d: %w", w.active.id, w.offset, err)
 		// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
@@ -169,6 +164,7 @@ func (s *Store) beginSegment(w *logWriter) error {
 	}
 	t, path := g.tier, g.getPath()
 	if free, isFound := t.takeFreeFile(); isFound {
+		defer t.finishReuse(free)
 		if s.fs.Rename(t.getPath(free.id), path) == nil {
 			g.fileBytes = free.fileBytes
 		} else {

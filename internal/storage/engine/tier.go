@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"time"
 
 	"ecstore/internal/storage/engine/diskio"
@@ -32,6 +33,8 @@ type tier struct {
 	empty map[*segment]struct{}
 	// free holds files that nothing refers to, oldest first. They keep their names until reuse.
 	free []freeFile
+	// reusedBytes is the size of the files between takeFreeFile and finishReuse.
+	reusedBytes int64
 }
 
 type freeFile struct {
@@ -75,7 +78,8 @@ func (t *tier) listFiles() (ids []uint64, _ error) {
 }
 
 // getFreeFileBytes requires Store.mutex, as does hasUnpinnedEmptySegment.
-func (t *tier) getFreeFileBytes() (byteCount int64) {
+func (t *tier) getFreeFileBytes() int64 {
+	byteCount := t.reusedBytes
 	for _, file := range t.free {
 		byteCount += file.fileBytes
 	}
@@ -105,7 +109,7 @@ func (t *tier) freeEmptySegments(now time.Duration) {
 	}
 }
 
-// takeFreeFile returns the newest free file, so that a surplus grows old and is deleted.
+// takeFreeFile returns the newest free file, so that a surplus grows old and is deleted. finishReuse must follow.
 func (t *tier) takeFreeFile() (file freeFile, isFound bool) {
 	t.store.mutex.Lock()
 	defer t.store.mutex.Unlock()
@@ -114,7 +118,41 @@ func (t *tier) takeFreeFile() (file freeFile, isFound bool) {
 		return freeFile{}, false
 	}
 	file, t.free = t.free[last], t.free[:last]
+	t.reusedBytes += file.fileBytes
 	return file, true
+}
+
+// finishReuse follows the registration of the segment that has taken file, or its failure.
+func (t *tier) finishReuse(file freeFile) {
+	t.store.mutex.Lock()
+	defer t.store.mutex.Unlock()
+	t.reusedBytes -= file.fileBytes
+}
+
+// growSegment precedes a write to the active segment g that ends at the offset end. The free files count as spare space, so
+// a flash tier deletes them first if the write would otherwise exceed its quota.
+func (t *tier) growSegment(g *segment, end int64) {
+	// Only the writer changes fileBytes of an active segment.
+	if end <= g.fileBytes {
+		return
+	}
+	t.store.mutex.Lock()
+	t.fileBytes, g.fileBytes = t.fileBytes+end-g.fileBytes, end
+	t.store.mutex.Unlock()
+	for t.isFlash() && t.exceedsQuota() && t.deleteOldestFreeFile(math.MaxInt64) {
+	}
+}
+
+// exceedsQuota reports whether the files of the flash tier leave too little of its quota for the checkpoints and the index.
+func (t *tier) exceedsQuota() bool {
+	s, a := t.store, t.capacity
+	// The mutex of the account waits for a deletion, whose file has already left t.free.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	disk := a.disk.Load()
+	return t.fileBytes+t.getFreeFileBytes()+s.counters.indexBytes.Load()+a.checkpointBytes.Load()+disk.marginBytes > disk.capacityBytes
 }
 
 // deleteFreeFiles deletes the files that were freed no later than freedBy.

@@ -292,7 +292,9 @@ func (r *rebuilder) getPriority() int {
 // landing is a piece that the store has been given.
 type landing struct {
 	*rebuilder
-	length    int
+	length int
+	// isDelayed makes the next piece wait for the backlog of the hard disk.
+	isDelayed bool
 	waiter    engine.Waiter
 	submitErr error
 }
@@ -301,7 +303,7 @@ type landing struct {
 func (r *rebuilder) submitPiece(piece *protocol.Upload) landing {
 	w, s, waiter := r.worker, r.worker.service, engine.NewWaiter()
 	land := protocol.Mutation{Kind: protocol.MutationLand, Fragment: protocol.Fragment{Version: r.State.ID.Version.ID, Index: r.Index, Landed: w.Now()}}
-	return landing{r, len(piece.Data), waiter, s.Server.SubmitInEpoch(w.id, w.GetPartition().Assignment.Epoch, func() error {
+	return landing{r, len(piece.Data), s.store.MustDelayAcknowledgement(piece), waiter, s.Server.SubmitInEpoch(w.id, w.GetPartition().Assignment.Epoch, func() error {
 		return s.store.Submit(r.Key, w.id, &land, piece, waiter)
 	})}
 }
@@ -313,6 +315,9 @@ func (l *landing) waitForStore() {
 	s.diskBreaker.record(l.Err)
 	if l.Err != nil {
 		return
+	}
+	if l.isDelayed {
+		s.store.WaitForBacklog()
 	}
 	s.metrics.rebuiltBytes.Add(int64(l.length))
 	l.offset += int64(l.length)
