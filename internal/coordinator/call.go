@@ -162,6 +162,8 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 			r.described = reply.State
 		}
 		reply.IsBootKnown = r.Nodes[slot].clock.Load().HasSeenBoot(reply.Clock.Boot, r.schedule.start)
+		r.Nodes[slot].clockHistory.CompleteReply(reply)
+		r.Nodes[slot].clockHistory.RecordReading(reply.Clock, r.now)
 		r.recordReply(slot, reply)
 		r.operation.HandleReply(slot, token.getTag(), reply)
 	}

@@ -54,6 +54,7 @@ type Node struct {
 	// expiredFragmentTime is the uptime of the first of the recent calls of observeExpiredFragment.
 	expiredFragmentTime atomic.Int64
 
+	clockHistory      protocol.ClockHistory
 	pings, diskProbes probeSchedule
 	latencies         [trafficClassCount]serverLatency
 	// window is guarded by the mutex of Cluster.pieces.

@@ -15,7 +15,22 @@ type Client interface {
 	// PollProbe reports whether the client is known to have waited at *startTime or later, and otherwise probes it, because
 	// the network can hide a disconnection. If *startTime is 0, it first stores its own monotonic time there.
 	PollProbe(startTime *time.Duration) (isAnswered bool)
+	// GetProofAge returns the time since the client was last known to be connected, without a probe.
+	GetProofAge() (age time.Duration, hasProof bool)
 	// HasReceivedVersion reports whether the client had received a response with the version id, which is not zero,
 	// before it sent its request.
 	HasReceivedVersion(id VersionID) bool
+}
+
+// GetConnectedTime returns a time at or after which client, which may be nil, is known to have been connected, or else 0. now
+// is the present time of the same clock. It precedes the age, so a pause in between only makes the result earlier.
+func GetConnectedTime(client Client, now time.Duration) time.Duration {
+	if client == nil {
+		return 0
+	}
+	age, hasProof := client.GetProofAge()
+	if !hasProof {
+		return 0
+	}
+	return max(now-age, 0)
 }

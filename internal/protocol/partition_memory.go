@@ -40,6 +40,8 @@ type PartitionMemory struct {
 	withdrawnEpoch atomic.Uint32
 	// feedHold is nil unless a change feed reads the partition.
 	feedHold atomic.Pointer[feedHold]
+	// epochStart is nil while the server counts for nothing.
+	epochStart atomic.Pointer[epochStart]
 }
 
 // RegisterReader is RegisterBoot for the Registrant of an admitted request, if it has one.

@@ -81,3 +81,52 @@ func testAbandonedPutRefusesNoConditionalPut(t *testing.T) {
 	_, err = putIf(p, key, generateBody(200), matchVersion(created))
 	require.NoError(t, err)
 }
+
+// reusedClient has received a response at responseTime, and counts its probes.
+type reusedClient struct {
+	constantClient
+	responseTime time.Time
+	probeCount   int
+}
+
+func (c *reusedClient) GetProofAge() (time.Duration, bool) { return time.Since(c.responseTime), true }
+
+func (c *reusedClient) PollProbe(*time.Duration) bool {
+	c.probeCount++
+	return true
+}
+
+func TestOnlyAContendedChangeProbesItsClient(t *testing.T) {
+	virtualtime.Test(t, testOnlyAContendedChangeProbesItsClient)
+}
+
+func testOnlyAContendedChangeProbesItsClient(t *testing.T) {
+	const key = "b/tile"
+	p, _ := newSmallProxy(t, t.TempDir())
+	put := func(client object.Client) error {
+		_, err := p.Put(object.PutRequest{
+			Key: key, Body: bytes.NewReader(generateBody(100)), Size: 100, Client: client, Finish: func(uint64) (string, error) { return "", nil },
+		})
+		return err
+	}
+	updateTags := func(client object.Client) error { return p.UpdateTags(key, "a=b", client) }
+	deleteKey := func(client object.Client) error { return p.Delete(key, client) }
+	for _, change := range []func(object.Client) error{put, updateTags, deleteKey} {
+		for _, expectedProbeCount := range []int{0, 1} {
+			require.NoError(t, put(nil))
+			time.Sleep(time.Second)
+			require.NoError(t, updateTags(nil))
+			time.Sleep(time.Second)
+			// The replies about another key have later clocks than the previous arrival.
+			require.NoError(t, p.Delete("b/other", nil))
+			time.Sleep(time.Second)
+			client := &reusedClient{responseTime: time.Now()}
+			if expectedProbeCount == 1 {
+				require.NoError(t, updateTags(nil))
+			}
+			time.Sleep(time.Second)
+			require.NoError(t, change(client))
+			require.Equal(t, expectedProbeCount, client.probeCount)
+		}
+	}
+}

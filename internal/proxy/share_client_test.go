@@ -19,6 +19,8 @@ func (constantClient) IsCanceled() bool { return false }
 
 func (constantClient) IsAuthorizationPending() bool { return false }
 
+func (constantClient) GetProofAge() (time.Duration, bool) { return 0, false }
+
 func (constantClient) HasReceivedVersion(protocol.VersionID) bool { return false }
 
 func (c constantClient) PollProbe(startTime *time.Duration) bool {

@@ -68,7 +68,7 @@ func (b *replyBatch) beginExchange(call rpc.Call, scheduling wire.Scheduling) *e
 	}
 	b.spare = nil
 	e.server, e.call, e.scheduling, e.batch, e.workers = b.server, call, scheduling, b, b.server.workers
-	e.hasReport, e.verification = false, nil
+	e.hasReport, e.verification, e.arrival = false, nil, protocol.Arrival{}
 	return e
 }
 
@@ -150,6 +150,9 @@ func (b *requestBatch) prefetchKeys(requests []rpc.Request) (count int) {
 			break
 		}
 		prefetch.LoadValue(s.GetPartition(summary.Partition))
+		if summary.MayBeginChange {
+			prefetch.OwnValue(s.arrivals.GetBucket(summary.Key))
+		}
 		hint := &b.hints[count]
 		hint.Key, hint.NeedsState, hint.NeedsValues = s.store.ResolveKey(buffer.AliasString(summary.Key)), summary.NeedsState, summary.NeedsMarker
 	}
@@ -172,6 +175,9 @@ func (b *requestBatch) handleRequest(call rpc.Call, payload []byte, key *engine.
 	if request.Assignment != nil && mayHold && s.tryHold(call, payload, request) {
 		e.release()
 		return
+	}
+	if request.ObservesReservations() {
+		e.arrival = s.arrivals.RecordRequest(request, b.getNow(s).Uptime)
 	}
 	if request.ProposedNanos != 0 {
 		s.screenProposal(request)

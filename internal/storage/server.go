@@ -52,6 +52,7 @@ type Server struct {
 	admission    sync.RWMutex
 	committed    committedBatch
 	reservations protocol.ReservationLog
+	arrivals     *protocol.ArrivalTable
 	tags         tagKeeper
 
 	workers         *workerPool
@@ -67,10 +68,14 @@ type Server struct {
 
 const laneCount = rpc.LaneRepair + 1
 
+// arrivalBucketCount takes 512 KiB. With 1,000 changes between two requests of a connection, 1.5% of the changes collide.
+const arrivalBucketCount = 1 << 16
+
 // Open opens the store, begins a new boot, and refuses a directory with another identity.
 func Open(config Config) (*Server, error) {
 	s := &Server{boot: protocol.BootID(rand.Uint64() | 1), started: time.Now(), logLimiter: rate.Sometimes{Interval: time.Second}}
 	s.logger = cmp.Or(config.Store.Logger, slog.Default())
+	s.arrivals = protocol.NewArrivalTable(arrivalBucketCount)
 	s.committed.server, s.committed.replies = s, &s.committed.storage
 	s.getWallTime = config.GetWallTime
 	if s.getWallTime == nil {

@@ -30,6 +30,19 @@ func (p *clientProbe) pollClient(client protocol.Client) (isAnswered bool) {
 
 func (p *clientProbe) isPending() bool { return p.pollInterval != 0 }
 
+// hasEarlierProof reports whether the change needs no probe. Every change of the key that has begun since Origin.ConnectedAt
+// has then met its reservation, or is going to. The holders of a proposal that was not kept have reserved another timestamp.
+func (c *committer) hasEarlierProof() bool {
+	requiredCount, uncontended := protocol.CommitQuorum, c.proposal.uncontended
+	if mutation.IsDisabled("an earlier proof needs 10 uncontended slots") {
+		requiredCount--
+	}
+	if !mutation.IsDisabled("an earlier proof holds only for a kept proposal") {
+		uncontended &= c.proposal.holders
+	}
+	return uncontended.Count() >= requiredCount && !mutation.IsDisabled("an uncontended change needs no probe")
+}
+
 // pollBaseProof reports whether c may propose a successor of its base. If not, the next call is due after the
 // pollInterval of its probe.
 //

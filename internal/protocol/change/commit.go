@@ -148,6 +148,7 @@ func (c *committer) recordCommitReply(slot protocol.Slot, replicaState protocol.
 func (c *committer) redirectCommits(changed protocol.SlotSet) {
 	if changed != 0 {
 		c.holders &^= changed
+		c.proposal.uncontended &^= changed
 		c.fencedHolders &^= changed
 		c.complete &^= changed
 		c.commitPending &^= changed

@@ -30,10 +30,12 @@ type proposal struct {
 	pending, holders protocol.SlotSet
 	// unopposed holds the voters that had no timestamp of another change at or above it.
 	unopposed protocol.SlotSet
+	// uncontended holds the holders that no other change of the key has reached between Origin.ConnectedAt and the reservation.
+	uncontended protocol.SlotSet
 }
 
 func (p *proposal) discardSlots(slots protocol.SlotSet) {
-	p.pending, p.holders, p.unopposed = p.pending&^slots, p.holders&^slots, p.unopposed&^slots
+	p.pending, p.holders, p.unopposed, p.uncontended = p.pending&^slots, p.holders&^slots, p.unopposed&^slots, p.uncontended&^slots
 }
 
 // hasVotes reports whether the timestamp exceeds that of every change which had ended before the first round. Such a change
@@ -64,6 +66,9 @@ func (c *committer) recordProposalReply(slot protocol.Slot, replicaState protoco
 	}
 	c.holderBoots.RecordChangeReply(&c.Assignment, slot, reply)
 	c.proposal.holders.Add(slot)
+	if since := reply.UncontendedSince; since != 0 && since < c.origin.ConnectedAt {
+		c.proposal.uncontended.Add(slot)
+	}
 	if !isOpposed && (replicaState == protocol.ReplicaVoter || mutation.IsDisabled("only voters support a proposed timestamp")) {
 		c.proposal.unopposed.Add(slot)
 	}

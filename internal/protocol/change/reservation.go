@@ -126,7 +126,7 @@ func (c *committer) advanceReservation() {
 // has followed a disconnection may have missed the reservation.
 func (c *committer) checkClient() {
 	isTimerPoll := c.probe.isPending() && !c.isWakeScheduled
-	isAnswered := c.probe.pollClient(c.origin.Client)
+	isAnswered := c.hasEarlierProof() || c.probe.pollClient(c.origin.Client)
 	switch {
 	// IsCanceled costs more than a poll, and late replies cause polls too.
 	case (isAnswered || isTimerPoll) && c.origin.isAbandoned() && !mutation.IsDisabled("the client is checked after the reservation"):
@@ -141,7 +141,7 @@ func (c *committer) checkClient() {
 			c.Sender.WakeAfter(c.probe.pollInterval)
 		}
 	default:
-		c.reservation = nil
+		c.reservation, c.proposal.uncontended = nil, 0
 		c.startRound()
 	}
 }

@@ -40,6 +40,8 @@ type Origin struct {
 	Uptime         time.Duration
 	// Client may be nil.
 	Client protocol.Client
+	// ConnectedAt, unless 0, is a time of the driver's clock at or after which Client is known to have been connected.
+	ConnectedAt time.Duration
 }
 
 // isAbandoned reports whether the client has given up. It may have sent a newer change since then.

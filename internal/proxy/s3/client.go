@@ -87,6 +87,14 @@ func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 	return r.WasConnectedWithin(startTime)
 }
 
+// GetProofAge implements object.Client. A load balancer marks a request that may be older than the previous response on its connection.
+func (r *request) GetProofAge() (age time.Duration, hasProof bool) {
+	if r.Headers.Get(unconfirmedClientHeader) != "" {
+		return 0, false
+	}
+	return r.Exchange.GetProofAge()
+}
+
 // HasReceivedVersion implements object.Client.
 func (r *request) HasReceivedVersion(id protocol.VersionID) bool { return id == r.GetReceivedVersion() }
 

@@ -250,3 +250,39 @@ func TestBucketChangeCanProbeItsClient(t *testing.T) {
 	require.True(t, <-results)
 	require.False(t, <-results)
 }
+
+func TestOnlyAnAcknowledgedResponseIsAProofOfTheClient(t *testing.T) {
+	type proof struct {
+		age      time.Duration
+		hasProof bool
+	}
+	proofs := make(chan proof, 1)
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store = hookedDeleteStore{config.Store, func(_ string, client object.Client) error {
+			age, hasProof := client.GetProofAge()
+			proofs <- proof{age, hasProof}
+			return nil
+		}}
+	})
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	responses := bufio.NewReader(connection)
+	sendDelete := func(isUnconfirmed bool) proof {
+		request := signRequest(t, f.newRequest("DELETE", "/tiles/a", ""), time.Now())
+		if isUnconfirmed {
+			request.Header.Set("x-ecstore-unconfirmed-client", "1")
+		}
+		require.NoError(t, request.Write(connection))
+		_, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		return <-proofs
+	}
+	start := time.Now()
+	require.False(t, sendDelete(false).hasProof, "the connection has had no response")
+	second := sendDelete(false)
+	require.True(t, second.hasProof)
+	require.Positive(t, second.age)
+	require.Less(t, second.age, time.Since(start))
+	require.False(t, sendDelete(true).hasProof, "a load balancer has marked the request")
+}

@@ -21,8 +21,8 @@ func TestProposalsSurviveTheirEncoding(t *testing.T) {
 	}
 
 	var reply protocol.Reply
-	require.NoError(t, DecodeReply(AppendReply(nil, &protocol.Reply{IsReserved: true, TagWatermark: 5}), &reply))
-	require.Equal(t, protocol.Reply{IsReserved: true, TagWatermark: 5}, reply)
+	require.NoError(t, DecodeReply(AppendReply(nil, &protocol.Reply{IsReserved: true, TagWatermark: 5, PreviousArrival: 6}), &reply))
+	require.Equal(t, protocol.Reply{IsReserved: true, TagWatermark: 5, PreviousArrival: 6}, reply)
 
 	assignment := protocol.Assignment{Epoch: 1, Nodes: [protocol.SlotCount]protocol.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}}
 	scanReply, err := DecodeScanReply(AppendScanReply(nil, &protocol.ScanReply{Assignment: assignment, TagWatermark: 5}))

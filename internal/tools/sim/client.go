@@ -22,6 +22,17 @@ func (r *clientRequest) PollProbe(startTime *time.Duration) (isAnswered bool) {
 	return !r.isProbePending
 }
 
+// GetProofAge implements protocol.Client.
+func (r *clientRequest) GetProofAge() (age time.Duration, hasProof bool) {
+	return r.proxy.getUptime() - r.connectedUptime, r.connectedUptime > 0
+}
+
+// recordClockHistory takes a reply from s directly before its Operation does.
+func (p *process) recordClockHistory(s *server, reply *protocol.Reply) {
+	p.clockHistories[s.index].CompleteReply(reply)
+	p.clockHistories[s.index].RecordReading(reply.Clock, p.getUptime())
+}
+
 // HasReceivedVersion implements protocol.Client.
 func (r *clientRequest) HasReceivedVersion(id protocol.VersionID) bool {
 	return id == r.receivedVersion

@@ -204,7 +204,7 @@ func (s *server) receiveCall(call *call) {
 		call.wallNanos = uint64(wallEpoch + s.cluster.now + s.wallSkew)
 	}
 	if call.request.Kind == protocol.RequestLand && call.driver.linked != nil && !s.linkFragment(call) {
-		s.sendReply(call, protocol.StatusFailed)
+		s.sendReply(call, protocol.StatusFailed, nil)
 	} else {
 		s.handleRequest(call)
 	}
@@ -288,6 +288,7 @@ func (d *driver) handleReply(call *call, reply *protocol.Reply) {
 		d.operation.HandleError(call.slot, call.tag)
 	} else {
 		reply.IsBootKnown = owner.peerClocks[call.server.index].HasSeenBoot(reply.Clock.Boot, d.deadline-timing.Deadline)
+		owner.recordClockHistory(call.server, reply)
 		d.operation.HandleReply(call.slot, call.tag, reply)
 	}
 	d.reportResult()

@@ -43,6 +43,7 @@ type process struct {
 	cutOff processSet
 
 	peerClocks      []protocol.PeerClock
+	clockHistories  []protocol.ClockHistory
 	slow, nonVoters processSet
 }
 
@@ -54,6 +55,7 @@ func (p *process) boot() {
 	p.isUp, p.bootedAt, p.slow, p.nonVoters = true, c.now, 0, 0
 	p.incarnation++
 	p.peerClocks = make([]protocol.PeerClock, protocol.SlotCount+c.config.spareCount)
+	p.clockHistories = make([]protocol.ClockHistory, len(p.peerClocks))
 	p.ratePerMillion = 1e6
 	if c.config.hasDrift {
 		p.ratePerMillion += drawOne[int64](c.random, -maxDriftPerMillion, 0, maxDriftPerMillion)

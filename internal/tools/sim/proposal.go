@@ -124,6 +124,8 @@ func (r *clientRequest) countRounds() {
 	}
 	r.isProposalKept = hasProposal && !hasReservation
 	r.cluster.counters.addIf(r.isProposalKept, "proposal: "+r.kind.String()+" in two rounds")
+	r.cluster.counters.addIf(r.isProposalKept && r.probeCount == 0, "proposal: committed without a probe")
+	r.cluster.counters.addIf(r.isProposalKept && r.probeCount == 0 && r.hasLeftBy(r.cluster.now), "proposal: committed after its client had left")
 	r.cluster.counters.addIf(hasProposal && hasReservation, "proposal: "+r.kind.String()+" with a round for its reservation")
 }
 

@@ -99,6 +99,9 @@ type clientRequest struct {
 	// probeCount counts the probes, and receivedVersion is that of an earlier response on the client's connection.
 	probeCount      int
 	receivedVersion protocol.VersionID
+	// connectionAge, unless 0, is the time from the previous response on that connection to the start of the request, in which
+	// the client may already have left. connectedUptime is the proxy's clock at that response.
+	connectionAge, connectedUptime time.Duration
 	// isProbePending is set if the last call of PollProbe returned false.
 	isProbePending bool
 	// interruption, if set, stops the proxy in the middle of a commit.

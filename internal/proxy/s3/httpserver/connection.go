@@ -31,6 +31,8 @@ type connection struct {
 	socket       socket
 	// receivedVersion is the result of Exchange.GetReceivedVersion.
 	receivedVersion [16]byte
+	// previousResponse is zero before the first response has ended.
+	previousResponse sentResponse
 
 	isClosed                atomic.Bool
 	idleTimer               *time.Timer

@@ -44,6 +44,24 @@ func (e *Exchange) WasConnectedWithin(startTime *time.Duration) bool {
 	return e.worker.proofTime >= *startTime
 }
 
+// sentResponse says that length bytes were written at the uptime startTime or later.
+type sentResponse struct {
+	startTime time.Duration
+	length    int64
+}
+
+// GetProofAge returns the age of the previous response on the connection, if the client has acknowledged a byte of it. That
+// response is then an answered probe. Any goroutine may call it.
+func (e *Exchange) GetProofAge() (age time.Duration, hasProof bool) {
+	previous := &e.worker.previousResponse
+	if previous.length == 0 {
+		return 0, false
+	}
+	// The count may include bytes of the present response, which can only hide a proof.
+	count, err := e.worker.socket.transport.CountUnacknowledged()
+	return getUptime() - previous.startTime, err == nil && int64(count) < previous.length
+}
+
 // RecordVersion notes that the response shows the version id of an object.
 func (e *Exchange) RecordVersion(id [16]byte) { e.sentVersion = id }
 

@@ -39,3 +39,17 @@ func TestProbeAfterAnInterimResponseNeedsNoDelayedAcknowledgement(t *testing.T) 
 	e.PollProbe()
 	require.True(t, e.WasConnectedWithin(startTime))
 }
+
+// A pipelined request may have been sent by a client that has left before the previous response.
+func TestUnacknowledgedResponseIsNoProof(t *testing.T) {
+	transport := &unacknowledgedTransport{byteCount: 100}
+	w := &worker{connection: &connection{previousResponse: sentResponse{getUptime(), 100}}}
+	w.socket.transport = transport
+	e := &Exchange{worker: w}
+	_, hasProof := e.GetProofAge()
+	require.False(t, hasProof)
+
+	transport.byteCount--
+	_, hasProof = e.GetProofAge()
+	require.True(t, hasProof)
+}

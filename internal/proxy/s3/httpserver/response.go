@@ -35,6 +35,7 @@ func (w *worker) writeHead(status int, headerLines []byte, contentLength int64, 
 	}
 	head = append(head, "\r\n"...)
 	defer buffer.Put(head)
+	w.responseTime, w.responseOffset = getUptime(), w.socket.writtenBytes
 	return w.writePair(head, body)
 }
 

@@ -31,6 +31,9 @@ type worker struct {
 	probeOffset int64
 	// proofTime, if not 0, is the probeTime of the latest probe that the client has answered.
 	proofTime time.Duration
+	// responseTime and responseOffset are the uptime and socket.writtenBytes before the head of the response.
+	responseTime   time.Duration
+	responseOffset int64
 	// head backs the strings of exchange.
 	head         []byte
 	hasLargeHead bool
@@ -154,6 +157,7 @@ func (w *worker) finishRequest() bool {
 	}
 	if w.keepAlive {
 		err := w.body.discardRemainder()
+		w.previousResponse = sentResponse{w.responseTime, w.socket.writtenBytes - w.responseOffset}
 		// A pipelined request was sent before the response arrived.
 		if w.exchange.sentVersion != [16]byte{} && !w.input.hasData() {
 			w.receivedVersion = w.exchange.sentVersion
