@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/cpuload"
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/heap"
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage/engine"
@@ -35,6 +35,9 @@ const minTunedCache = 64 << 20
 // share. A sync takes 100 to 250 CPU-µs. journal/storage-host.md has the measurements.
 const syncsPerProcessor = 250
 
+// processorsPerLoop leaves processors for the sync threads, the checkpoints and the long messages.
+const processorsPerLoop = 2
+
 // storageFlags apply to each disk.
 type storageFlags struct {
 	cacheSize, segmentSize byteSize
@@ -44,6 +47,8 @@ type storageFlags struct {
 	usesLoopbackTLS        bool
 	emulatesHardDisk       bool
 	hasAuditLog            bool
+	// loops is shared by the disks.
+	loops eventloop.Pool
 }
 
 func newStorageCommand() *cobra.Command {
@@ -109,10 +114,14 @@ func configureStorageRuntime(ctx context.Context) {
 }
 
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {
+	if err := f.loops.Grow(min(diskCount, max(cpuload.GetProcessorCount()/processorsPerLoop, 1))); err != nil {
+		return err
+	}
 	options := engine.Options{
 		Directory: filepath.Join(p.directory, "store"), CacheBytes: int64(f.cacheSize), SegmentBytes: int64(f.segmentSize),
 		MinCommitInterval: f.commitInterval, MaxKeyCount: f.getMaxKeyCount(heap.GetMemoryBytes(), diskCount), Logger: p.logger,
-		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*runtime.GOMAXPROCS(0)),
+		SharedCommitInterval: time.Duration(diskCount-1) * time.Second / time.Duration(syncsPerProcessor*cpuload.GetProcessorCount()),
+		Loops:                &f.loops,
 	}
 	if flashDirectory != "" {
 		if err := checkFlashQuota(f.flashQuota); err != nil {

@@ -158,7 +158,7 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	transport := rpc.NewServer(rpc.ServerConfig{
 		Host: s.host, ClusterID: s.identity.ClusterID, NodeID: uint32(node), Name: s.name, Incarnation: incarnation, OnSuperseded: observeIncarnation,
 		MinVersion: max(store.GetFormat(), s.control.GetRequiredVersion()), Credentials: s.credentials, Faults: s.faults,
-		RequireTLS: s.usesLoopbackTLS, IsDeferrable: wire.IsChange,
+		RequireTLS: s.usesLoopbackTLS, IsDeferrable: wire.IsChange, Loops: options.Loops,
 	}, server)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -55,6 +56,8 @@ type link struct {
 	// socket and flusher are nil until attachSocketLocked, and constant afterwards.
 	socket  *socket
 	flusher *flusher
+	// deferringTask, unless it is nil, writes the deferred frames instead of flusher. It is constant too.
+	deferringTask *eventloop.Task
 	// queue holds the full chunks, which precede tail.
 	queue [][]byte
 	// borrowedBatch and borrowedQueue list the data of the attachments in batch and queue.
@@ -217,7 +220,11 @@ func (l *link) deferFlushAndUnlock(delay time.Duration) {
 		// The rounding lets the links of a flusher share the expirations of its timer.
 		if dueTime := (ReadClock() + 2*delay).Truncate(delay); l.dueTime == 0 || dueTime < l.dueTime {
 			l.dueTime, l.dueDelay = dueTime, delay
-			l.flusher.deferLinkLocked(l)
+			if l.deferringTask != nil {
+				l.deferringTask.SetTimer(dueTime - ReadClock())
+			} else {
+				l.flusher.deferLinkLocked(l)
+			}
 		}
 	}
 	l.mutex.Unlock()
@@ -278,6 +285,9 @@ func (l *link) takeBatchLocked() bool {
 	l.needsFlush = l.isWriting
 	if l.isWriting || l.isClosed || l.socket == nil || !l.hasFramesLocked() {
 		return false
+	}
+	if l.dueTime != 0 && l.deferringTask != nil {
+		l.deferringTask.CancelTimer()
 	}
 	l.isWriting, l.dueTime = true, 0
 	l.sealTailLocked()
@@ -345,7 +355,7 @@ func (l *link) closeAndUnlock(cause error) {
 	l.drained.Broadcast()
 	l.mutex.Unlock()
 	if socket != nil {
-		socket.tcp.Close()
+		socket.closer.Close()
 	}
 }
 

@@ -14,7 +14,9 @@ const limitedTransferSize = 32 << 10
 func (s *socket) WaitAndRead() error {
 	s.limitedReadCount = 0
 	err := s.Stream.WaitAndRead()
-	s.faults.WaitForLink(fault.Inbound, s.limitedReadCount)
+	if s.limitedReadCount != 0 {
+		s.task.RunBlocking(func() { s.faults.WaitForLink(fault.Inbound, s.limitedReadCount) })
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/eventloop"
 )
 
 // replyBufferSize lets every reply below minAttachSize be encoded without a reallocation.
@@ -15,6 +16,8 @@ type ReplyBatch struct {
 	lists []replyList
 	// isOfReader is set in the batch that HandleBatch gets, which ignores the reply delay of the client.
 	isOfReader bool
+	// task is that of the reader, or nil.
+	task *eventloop.Task
 }
 
 // replyList holds the replies of a ReplyBatch to one connection.

@@ -48,6 +48,7 @@ func (c *serverConnection) readRequests() error {
 	case c.backlog.size < maxBacklogSize:
 		return c.socket.readWithoutWaiting()
 	}
+	c.task.Yield()
 	return nil
 }
 
@@ -128,10 +129,14 @@ func (c *serverConnection) limitHeldReplies() error {
 	}
 	c.mutex.Lock()
 	c.flushAndUnlock()
+	c.task.RunBlocking(c.waitUntilDrained)
+	return context.Cause(c.lifetime)
+}
+
+func (c *serverConnection) waitUntilDrained() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.queuedSize.Load() >= readPauseSize && !c.isClosed {
 		c.drained.Wait()
 	}
-	return context.Cause(c.lifetime)
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/security"
@@ -58,6 +59,9 @@ type ServerConfig struct {
 	// IsDeferrable, unless it is nil, selects the messages on LaneInteractive that later ones of another kind may overtake
 	// when many have arrived. It must be the same for all Servers of a Host.
 	IsDeferrable func(payload []byte) bool
+	// Loops, unless it is nil, reads the TCP connections of LaneInteractive. The handler must then be a BatchHandler that
+	// blocks only inside ReplyBatch.RunBlocking. It must be the same for all Servers of a Host.
+	Loops *eventloop.Pool
 	// MaxQueuedBytes limits the unsent replies per connection. Further replies
 	// are discarded and their calls fail with ErrQueueFull. Default: 128 MiB.
 	MaxQueuedBytes int
@@ -189,7 +193,7 @@ func (s *Server) serveConnection(tcp net.Conn, usesTLS bool) {
 	connection, err := s.acceptConnection(tcp, usesTLS)
 	<-s.handshakeSlots
 	if err == nil {
-		err = connection.receiveRequests()
+		connection.task.Run(func() { err = connection.receiveRequests() })
 		connection.closeLink(err)
 		s.host.removeConnection(connection)
 	}
@@ -215,8 +219,12 @@ func (s *Server) acceptConnection(tcp net.Conn, usesTLS bool) (*serverConnection
 	connection := &serverConnection{dialed: s, clientName: client.name, version: client.version}
 	connection.initializeLink(client.lane, s.config.StallTimeout)
 	socket.faults = s.config.Faults
+	err = connection.createTask(socket)
 	connection.attachSocketLocked(socket, &s.host.flushers)
-	if err := s.host.addConnection(connection); err != nil {
+	if err == nil {
+		err = s.host.addConnection(connection)
+	}
+	if err != nil {
 		connection.closeLink(err)
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/cpuload"
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/format"
 )
 
@@ -60,6 +61,8 @@ type serverConnection struct {
 	clientName string
 	version    format.Version
 	link
+	// task runs the reader, which the comments call its goroutine.
+	task *eventloop.Task
 
 	// The other fields belong to the reader goroutine.
 	channels []channelEntry

@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 
 	"ecstore/internal/base/buffer"
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/fault"
 	"ecstore/internal/base/rawsocket"
 )
@@ -18,7 +20,11 @@ import (
 // One goroutine may read while one other writes.
 type socket struct {
 	rawsocket.Stream
-	tcp    net.Conn
+	tcp net.Conn
+	// closer is tcp, until the connection moves to an event loop.
+	closer io.Closer
+	// task is that of the reader on a server, and nil on a client.
+	task   *eventloop.Task
 	tls    *tls.Conn
 	bridge *tlsBridge
 	reader frameReader
@@ -30,7 +36,7 @@ type socket struct {
 }
 
 func newSocket(tcp net.Conn) (s *socket, err error) {
-	s = &socket{tcp: tcp}
+	s = &socket{tcp: tcp, closer: tcp}
 	s.Stream, err = rawsocket.NewStream(tcp, s.fillReader)
 	return s, err
 }

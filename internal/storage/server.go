@@ -155,7 +155,7 @@ func (s *Server) handleOtherMessage(call rpc.Call, payload []byte, replies *rpc.
 		err = s.handleList(call, payload)
 	default:
 		if handler := s.handlers[messageType].Load(); handler != nil {
-			(*handler).Handle(call, payload)
+			replies.RunBlocking(func() { (*handler).Handle(call, payload) })
 		} else {
 			err = fmt.Errorf("message_type=%d is unknown", messageType)
 		}

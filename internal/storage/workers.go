@@ -1,12 +1,12 @@
 package storage
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ecstore/internal/base/admission"
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/object"
 	"ecstore/internal/rpc"
@@ -28,7 +28,7 @@ var queuePolicy = admission.Policy{Target: 50 * time.Millisecond, Interval: 300 
 func getWorkerLimits() [admission.PriorityCount]int {
 	return [...]int{
 		admission.PriorityInteractive: maxWorkerCount, admission.PriorityWrite: maxWorkerCount, admission.PriorityBulk: 16,
-		admission.PriorityListing: min(max(runtime.GOMAXPROCS(0)/2, 1), 8), admission.PriorityBackground: 4,
+		admission.PriorityListing: min(max(cpuload.GetProcessorCount()/2, 1), 8), admission.PriorityBackground: 4,
 	}
 }
 

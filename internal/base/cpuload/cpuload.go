@@ -6,7 +6,6 @@ import (
 	"context"
 	"math"
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -76,7 +75,7 @@ func sampleWhileRequested(ctx context.Context, stat *statReader) {
 			stat.addIdleTime(&current)
 		}
 		// The mean with the last value damps the feedback through the batch sizes.
-		utilization = (utilization + current.getUtilization(previous, runtime.GOMAXPROCS(0))) / 2
+		utilization = (utilization + current.getUtilization(previous, GetProcessorCount())) / 2
 		utilizationBits.Store(math.Float64bits(utilization))
 		previous = current
 	}

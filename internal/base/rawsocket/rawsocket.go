@@ -66,7 +66,11 @@ func (s *Socket) tryRead(descriptor uintptr) (isDone bool) {
 // ReadAvailable returns syscall.EAGAIN instead of waiting. destination must not be empty. Only
 // attemptRead may call it, because the descriptor stays open while that runs.
 func (s *Socket) ReadAvailable(destination []byte) (int, error) {
-	count, err := ReceiveBytes(s.readDescriptor, destination)
+	return receiveUntilEOF(s.readDescriptor, destination)
+}
+
+func receiveUntilEOF(descriptor uintptr, destination []byte) (int, error) {
+	count, err := ReceiveBytes(descriptor, destination)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}

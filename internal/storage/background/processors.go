@@ -2,9 +2,10 @@ package background
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
+
+	"ecstore/internal/base/cpuload"
 )
 
 // The Go scheduler has no priorities, and polls the network only every 10 ms while all its processors are busy.
@@ -16,7 +17,7 @@ const (
 )
 
 var getProcessorPermits = sync.OnceValue(func() *prioritySemaphore {
-	return &prioritySemaphore{free: max(runtime.GOMAXPROCS(0)/processorShareDivisor, 1)}
+	return &prioritySemaphore{free: max(cpuload.GetProcessorCount()/processorShareDivisor, 1)}
 })
 
 // CPUPriority orders the tasks that wait for a processor.

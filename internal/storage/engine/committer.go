@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"ecstore/internal/base/cpuload"
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/logrecord"
 )
 
@@ -18,17 +20,23 @@ const (
 	// failedCommitDelay bounds the rate at which a failing disk consumes segments.
 	failedCommitDelay = 5 * time.Millisecond
 	backlogPollDelay  = time.Millisecond
+	// operationsPerTurn bounds the time for which applying a group delays the other tasks of its loop.
+	operationsPerTurn = 256
 )
 
-// committer writes the queued operations to the log in groups, and applies each group once it is synced. Its goroutine
-// owns every field without a comment that says otherwise.
+// committer writes the queued operations to the log in groups, and applies each group once it is synced. Its task
+// owns every field without a comment that says otherwise. That task may share its thread with the readers of connections and with
+// the committers of other disks, so every call that can wait for the disk is inside task.RunBlocking, or on syncThread.
 type committer struct {
-	store            *Store
+	store *Store
+	// task is nil during a replay.
+	task *eventloop.Task
+	// syncThread is nil without an event loop, and on a file system that is not that of the operating system.
+	syncThread       *diskio.SyncThread
 	log, fragmentLog logWriter
 	// Any goroutine may use pacer.observeRead and pacer.isCongested.
-	pacer     commitPacer
-	lazyTimer *time.Timer
-	flushers  []Flusher
+	pacer    commitPacer
+	flushers []Flusher
 	// completedState is the copy that the current completion receives.
 	completedState protocol.KeyState
 
@@ -42,15 +50,32 @@ type committer struct {
 
 func (c *committer) initialize(s *Store) {
 	c.store, c.stopped = s, make(chan struct{})
+	c.log.committer, c.fragmentLog.committer = c, c
 	c.fragmentLog.previous = logrecord.NoPredecessor
 	c.pacer.minInterval, c.pacer.maxInterval = s.options.SharedCommitInterval, s.options.MaxCommitInterval
-	c.lazyTimer = time.NewTimer(lazyCommitDelay)
-	c.lazyTimer.Stop()
 }
 
-// run is the only goroutine that appends to the log and calls deferred completions.
+// run is the only function that appends to the log and calls deferred completions.
 func (c *committer) run() {
 	defer close(c.stopped)
+	s := c.store
+	c.task = s.options.Loops.NewTask(committerTaskKind{})
+	if c.task.HasLoop() && s.options.usesDefaultFS {
+		var err error
+		if c.syncThread, err = diskio.StartSyncThread(c.task); err == nil {
+			defer c.syncThread.Stop()
+		} else {
+			s.logFailure("cannot start the sync thread, so commits are slower", err)
+		}
+	}
+	s.queue.setConsumer(c.task)
+	c.task.Run(c.commitUntilClosed)
+}
+
+// committerTaskKind spreads the committers of a host over its loops.
+type committerTaskKind struct{}
+
+func (c *committer) commitUntilClosed() {
 	s := c.store
 	pacer := &c.pacer
 	var batch queuedBatch
@@ -63,7 +88,7 @@ func (c *committer) run() {
 			return
 		}
 		if status.byteCount < eagerQueueBytes {
-			time.Sleep(max(pacer.getNextStart(cpuload.GetUtilization()), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
+			c.task.Sleep(max(pacer.getNextStart(cpuload.GetUtilization()), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
 		batch = s.queue.take(batch)
 		start, urgentCount := s.getUptime(), 0
@@ -89,22 +114,21 @@ func (c *committer) run() {
 
 // waitForOperations returns an empty status only when the queue is closed.
 func (c *committer) waitForOperations() queueStatus {
-	var lazyDeadline <-chan time.Time
+	s := c.store
+	var lazyDeadline time.Duration
 	for {
-		status := c.store.queue.getStatus()
-		if status.isUrgent || status.isClosed {
+		status := s.queue.getStatus()
+		if status.isUrgent || status.isClosed || lazyDeadline != 0 && s.getUptime() >= lazyDeadline {
+			if lazyDeadline != 0 {
+				c.task.CancelTimer()
+			}
 			return status
 		}
-		if !status.isEmpty && lazyDeadline == nil {
-			c.lazyTimer.Reset(lazyCommitDelay)
-			defer c.lazyTimer.Stop()
-			lazyDeadline = c.lazyTimer.C
+		if !status.isEmpty && lazyDeadline == 0 {
+			lazyDeadline = s.getUptime() + lazyCommitDelay
+			c.task.SetTimer(lazyCommitDelay)
 		}
-		select {
-		case <-c.store.queue.wakeup:
-		case <-lazyDeadline:
-			return status
-		}
+		c.task.Wait()
 	}
 }
 
@@ -125,7 +149,10 @@ func (c *committer) commitGroup(group queuedBatch) {
 	s := c.store
 	// The misses of queued changes are repeated only by a later group, so any stall of this one counts.
 	call := s.monitor.BeginCall()
-	operations, err := group.operations, s.checkpointer.waitForCheckpoint()
+	operations, err := group.operations, error(nil)
+	if s.checkpointer.isBacklogged.Load() {
+		err = callBlocking(c.task, s.checkpointer.waitForCheckpoint)
+	}
 	if err == nil {
 		s.prepareOperations(operations)
 		s.refuseExcessFragments(operations)
@@ -149,7 +176,7 @@ func (c *committer) commitGroup(group queuedBatch) {
 		s.counters.failedCommitCount.Add(1)
 		s.logFailure("group commit failed", err)
 		s.compactor.wakeup.notify()
-		time.Sleep(failedCommitDelay)
+		c.task.Sleep(failedCommitDelay)
 	}
 }
 
@@ -178,19 +205,33 @@ func (cp *checkpointer) waitForCheckpoint() error {
 }
 
 func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) error {
-	s := c.store
-	recordCount := 0
+	recordCount, byteCount := 0, len(appliedRecords)
 	for range logrecord.SplitEncodings(appliedRecords) {
 		recordCount++
 	}
 	for _, o := range operations {
 		if o.needsRecord() {
-			recordCount++
+			recordCount, byteCount = recordCount+1, byteCount+len(o.encoded)
 		}
 	}
-	if recordCount == 0 {
+	switch {
+	case recordCount == 0:
 		return nil
+	case byteCount <= writebackChunkBytes:
+		return c.writeRecords(appliedRecords, operations, recordCount)
 	}
+	// Copying so many bytes would delay the other tasks.
+	return callBlocking(c.task, func() error { return c.writeRecords(appliedRecords, operations, recordCount) })
+}
+
+// callBlocking is task.RunBlocking for a call with a result.
+func callBlocking(task *eventloop.Task, call func() error) (err error) {
+	task.RunBlocking(func() { err = call() })
+	return err
+}
+
+func (c *committer) writeRecords(appliedRecords []byte, operations []*operation, recordCount int) error {
+	s := c.store
 	start := s.getUptime()
 	err := c.separateFragments(operations)
 	logStart := s.getUptime()
@@ -220,6 +261,9 @@ func (c *committer) applyGroup(operations []*operation, writeErr error) (flusher
 	}
 	s.queue.releaseBytes(queuedBytes)
 	for index, o := range operations {
+		if index%operationsPerTurn == operationsPerTurn-1 {
+			c.task.Yield()
+		}
 		prefetchOperations(operations[index:])
 		var state *protocol.KeyState
 		if o.needsRecord() {

@@ -27,6 +27,8 @@ const (
 
 // logWriter appends groups to segments. Each has one goroutine.
 type logWriter struct {
+	// committer is nil in a writer of compaction.
+	committer *committer
 	// outputTier is that of a writer of compaction. It is nil for those of the committer, which write to the primary tier.
 	outputTier *tier
 	// roundMutex is the compactor.mutex that guards a writer of compaction.
@@ -75,15 +77,17 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	t := w.active.tier
 	t.growSegment(w.active, int64(w.offset)+int64(len(data)))
 	call := t.monitor.BeginCall()
-	err := diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes, w.overlays...)
+	err := w.writeAndSync(data)
 	t.monitor.EndCall(call)
 	w.overlays = nil
 	if err != nil {
 		err = fmt.Errorf("append to segment=%016x at offset=%d: %w", w.active.id, w.offset, err)
-		// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
-		// header keeps a restart from reporting it as durable.
-		_, _ = w.file.WriteAt(make([]byte, logrecord.GroupHeaderBytes), int64(w.offset))
-		s.sealFailedSegment(w)
+		w.getTask().RunBlocking(func() {
+			// After a failed fsync the page cache can hold a group that the disk does not. Erasing its
+			// header keeps a restart from reporting it as durable.
+			_, _ = w.file.WriteAt(make([]byte, logrecord.GroupHeaderBytes), int64(w.offset))
+			s.sealFailedSegment(w)
+		})
 		return err
 	}
 	t.capacity.spareBytes.Add(-int64(len(group)))
@@ -148,7 +152,7 @@ func (s *Store) ensureSegment(w *logWriter) error {
 	if w.active != nil {
 		return nil
 	}
-	if err := s.beginSegment(w); err != nil {
+	if err := callBlocking(w.getTask(), func() error { return s.beginSegment(w) }); err != nil {
 		return fmt.Errorf("begin a segment: %w", err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/protocol"
@@ -87,6 +88,8 @@ type Options struct {
 	// SharedCommitInterval is the shortest time between the group commits of concurrent writers, up to
 	// MaxCommitInterval. It bounds the CPU time of the syncs of stores that share processors, and shrinks while those are nearly idle.
 	SharedCommitInterval time.Duration
+	// Loops, unless it is nil, runs the group commits, and so the completions.
+	Loops *eventloop.Pool
 	// AllowsReadOnly lets Open succeed on a disk that fails writes, with a store that refuses every change.
 	// The last changes that such a store reports may not be durable.
 	AllowsReadOnly bool
@@ -99,6 +102,8 @@ type Options struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
+	// usesDefaultFS says that FS adds nothing to a write or a sync, except InjectFault.
+	usesDefaultFS bool
 	// bulkSegmentBytes is SegmentBytes for the bulk tier.
 	bulkSegmentBytes int64
 	// snapshotLogBytes of the state log make a snapshot of the tables due.
@@ -111,6 +116,7 @@ func (o *Options) setDefaults() {
 	if o.FS == nil {
 		o.FS = diskio.DefaultFS
 	}
+	o.usesDefaultFS = o.FS == diskio.DefaultFS
 	o.Boot = cmp.Or(o.Boot, protocol.BootID(rand.Uint64()|1))
 	o.InitialFormat = cmp.Or(o.InitialFormat, format.Latest)
 	o.PartitionCount = max(o.PartitionCount, 1)

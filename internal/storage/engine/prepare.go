@@ -31,8 +31,14 @@ func (s *Store) prepareOperations(operations []*operation) {
 		}
 	}
 	if len(misses) != 0 {
-		s.runLoads(len(misses), func(index int) { misses[index].err = s.loadDependencies(misses[index]) })
+		s.loadMisses(misses)
 	}
+}
+
+func (s *Store) loadMisses(misses []*operation) {
+	s.committer.task.RunBlocking(func() {
+		s.runLoads(len(misses), func(index int) { misses[index].err = s.loadDependencies(misses[index]) })
+	})
 }
 
 func (s *Store) loadDependencies(o *operation) (err error) {

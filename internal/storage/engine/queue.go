@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
@@ -116,13 +117,12 @@ func (b *queuedBatch) isEmpty() bool { return len(b.operations) == 0 && len(b.ap
 // operationQueue orders operations for the log. That is the order of their arrival, except that a small change can
 // overtake the bulk uploads of other keys.
 type operationQueue struct {
-	// wakeup signals the committer when the queue stops being empty, or stops being all lazy.
-	wakeup signal
-
 	// appliedBatch is the number of the latest batch that the committer has applied.
 	appliedBatch atomic.Uint64
 
 	mutex sync.Mutex
+	// consumer is woken when the queue stops being empty, or stops being all lazy. It is nil until the committer runs.
+	consumer *eventloop.Task
 	queuedBatch
 	// unpinnedBatch is entry.queuedBatch for the operations that had no entry when they were queued.
 	unpinnedBatch uint64
@@ -177,8 +177,21 @@ func (q *operationQueue) charge(byteCount int64, isLazy bool) {
 	q.byteCount += byteCount
 	if isUrgent := q.isUrgent || !isLazy || q.byteCount >= eagerQueueBytes; q.isEmpty() || isUrgent != q.isUrgent {
 		q.isUrgent = isUrgent
-		q.wakeup.notify()
+		q.wakeConsumer()
 	}
+}
+
+// wakeConsumer requires q.mutex.
+func (q *operationQueue) wakeConsumer() {
+	if q.consumer != nil {
+		q.consumer.Wake()
+	}
+}
+
+func (q *operationQueue) setConsumer(consumer *eventloop.Task) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.consumer = consumer
 }
 
 type queueStatus struct {
@@ -243,5 +256,5 @@ func (q *operationQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed = true
-	q.wakeup.notify()
+	q.wakeConsumer()
 }

@@ -15,7 +15,7 @@ var bulkRecord = make([]byte, 1<<20)
 
 // drainQueue pushes operations, and returns them in the order of the log, with the batch number of each.
 func drainQueue(t *testing.T, operations []*operation) (ordered []*operation, batchNumbers map[*operation]uint64) {
-	q, batchNumbers := &operationQueue{wakeup: newSignal(), queuedBatch: queuedBatch{number: 1}}, map[*operation]uint64{}
+	q, batchNumbers := &operationQueue{queuedBatch: queuedBatch{number: 1}}, map[*operation]uint64{}
 	for _, o := range operations {
 		require.NoError(t, q.push(o, 1<<30))
 	}

@@ -104,7 +104,7 @@ func newStore(options Options, root diskio.Directory) *Store {
 		},
 		retired: retiredTable{seed: maphash.MakeSeed()},
 		uploads: uploadTable{open: make(map[uploadKey]openUpload)},
-		queue:   operationQueue{wakeup: newSignal(), queuedBatch: queuedBatch{number: 1}},
+		queue:   operationQueue{queuedBatch: queuedBatch{number: 1}},
 		appliedState: appliedState{
 			applied:    appliedPosition{isSealed: true},
 			partitions: make(map[protocol.PartitionID]*partitionState),

@@ -24,16 +24,24 @@ type injectedError struct{ error }
 
 func (e injectedError) Unwrap() error { return e.error }
 
+// CheckFault returns the error that injectFault, which may be nil, has for operation.
+func CheckFault(injectFault func(FileOperation) error, operation FileOperation) error {
+	if injectFault == nil {
+		return nil
+	}
+	if err := injectFault(operation); err != nil {
+		return injectedError{err}
+	}
+	return nil
+}
+
 func WrapWithFaults(fileSystem vfs.FS, injectFault func(FileOperation) error) vfs.FS {
-	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) (err error) {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-			err = injectFault(FileWrite)
+			return CheckFault(injectFault, FileWrite)
 		case errorfs.OpFileSync, errorfs.OpFileSyncData:
-			err = injectFault(FileSync)
-		}
-		if err != nil {
-			return injectedError{err}
+			return CheckFault(injectFault, FileSync)
 		}
 		return nil
 	}))
