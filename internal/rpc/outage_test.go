@@ -16,12 +16,16 @@ type recordingListener struct {
 	accepted chan net.Conn
 }
 
+// plainConn hides the type of a TCP connection, which a server then does not move to another descriptor.
+type plainConn struct{ *net.TCPConn }
+
 func (l *recordingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	if err == nil {
-		l.accepted <- connection
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	l.accepted <- connection
+	return plainConn{connection.(*net.TCPConn)}, nil
 }
 
 // The kernel's retransmission interval grows with an outage, so the connection must not outlive one.

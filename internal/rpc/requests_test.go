@@ -71,7 +71,7 @@ func TestReadOvertakesABacklogOfChangesWhichStayInOrder(t *testing.T) {
 			handled <- string(request.Payload)
 			replies.AddReply(request.Call, nil)
 		}
-		<-resume
+		replies.RunBlocking(func() { <-resume })
 	}))
 	tcp := dialAuthenticated(t, address)
 	// The changes are one group, so the server gets them at once.

@@ -100,7 +100,7 @@ type Request struct {
 // BatchHandler is an optional interface of a Handler, whose Handle the transport then never calls.
 type BatchHandler interface {
 	// HandleBatch is Handle for up to MaxBatchLength requests. It must not retain its arguments. Replies are cheapest
-	// through replies, which the transport flushes later, so a call that is going to block should flush them first.
+	// through replies, which the transport flushes later. It may run on an event loop, so it must block only inside replies.RunBlocking.
 	HandleBatch(requests []Request, replies *ReplyBatch)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/security"
+	"ecstore/internal/testutil/testloop"
 )
 
 const (
@@ -34,7 +35,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func serveListener(t testing.TB, listener net.Listener, config ServerConfig, handler Handler) *Server {
-	config.NodeID, config.Credentials = testNodeID, testCredentials
+	config.NodeID, config.Credentials, config.Loops = testNodeID, testCredentials, testloop.Pool
 	server := NewServer(config, handler)
 	go server.Serve(listener)
 	t.Cleanup(server.Close)

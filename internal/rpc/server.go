@@ -59,8 +59,7 @@ type ServerConfig struct {
 	// IsDeferrable, unless it is nil, selects the messages on LaneInteractive that later ones of another kind may overtake
 	// when many have arrived. It must be the same for all Servers of a Host.
 	IsDeferrable func(payload []byte) bool
-	// Loops, unless it is nil, reads the TCP connections of LaneInteractive. The handler must then be a BatchHandler that
-	// blocks only inside ReplyBatch.RunBlocking. It must be the same for all Servers of a Host.
+	// Loops, unless it is nil, reads the TCP connections of LaneInteractive. It must be the same for all Servers of a Host.
 	Loops *eventloop.Pool
 	// MaxQueuedBytes limits the unsent replies per connection. Further replies
 	// are discarded and their calls fail with ErrQueueFull. Default: 128 MiB.

@@ -89,7 +89,7 @@ func (c *serverChannel) handleBatch(replies *ReplyBatch) (isOpen bool) {
 	if c.batchHandler != nil {
 		c.batchHandler.HandleBatch(requests, replies)
 	} else {
-		c.handler.Handle(requests[0].Call, requests[0].Payload)
+		replies.RunBlocking(func() { c.handler.Handle(requests[0].Call, requests[0].Payload) })
 	}
 	if invariants.Enabled {
 		// A handler that has retained a part of a payload then fails at once, and not only when the read buffer is reused.

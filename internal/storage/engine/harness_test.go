@@ -12,6 +12,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
+	"ecstore/internal/testutil/testloop"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // eviction, checkpoints, compaction and recycling.
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
-		Directory: testDirectory, FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
+		Directory: testDirectory, FS: fileSystem, Loops: testloop.Pool, Logger: slog.New(slog.DiscardHandler),
 		CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * diskio.BlockBytes,
 		GracePeriod: 10 * time.Millisecond, CheckpointInterval: 10 * time.Millisecond,
 	}

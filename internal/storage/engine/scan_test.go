@@ -17,6 +17,7 @@ func TestScanPageOnAHardDiskEndsInTime(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const keyCount = 200
 		options := newManualOptions(vfs.NewMem())
+		options.Loops = nil
 		s := openStore(t, options)
 		for number := range uint64(keyCount) {
 			writeVersion(t, s, fmt.Sprint("key-", number), number+1, 100)

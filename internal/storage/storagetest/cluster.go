@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/rpc"
 	"ecstore/internal/storage"
 	"ecstore/internal/storage/engine"
+	"ecstore/internal/testutil/testloop"
 	"ecstore/internal/testutil/testnet"
 	"ecstore/internal/testutil/virtualtime"
 )
@@ -107,12 +108,16 @@ func (c *Cluster) GetHolder(key string, slot protocol.Slot) *Node {
 func (n *Node) Start(replicaState protocol.ReplicaState) {
 	c := n.cluster
 	clusterMap := c.GetMap().Clone()
+	loops := testloop.Pool
+	if c.network != nil {
+		loops = nil
+	}
 	var err error
 	n.Server, err = storage.Open(storage.Config{
 		Identity:       storage.Identity{ClusterID: "test", Node: n.ID},
 		PartitionCount: len(clusterMap.Partitions),
 		Store: engine.Options{
-			Directory: "store", FS: n.FS, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, FlashDirectory: n.FlashDirectory, FlashQuotaBytes: n.FlashQuotaBytes,
+			Directory: "store", FS: n.FS, Loops: loops, CacheBytes: 4 << 20, SegmentBytes: 4 << 20, FlashDirectory: n.FlashDirectory, FlashQuotaBytes: n.FlashQuotaBytes,
 		},
 		Faults:      n.Faults,
 		GetWallTime: n.getWallTime,
@@ -121,7 +126,7 @@ func (n *Node) Start(replicaState protocol.ReplicaState) {
 	n.PublishMap(clusterMap, replicaState)
 	listener, err := c.network.Listen("127.0.0.1:0")
 	require.NoError(c.t, err)
-	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults}, clearingHandler{n.Server})
+	n.transport = rpc.NewServer(rpc.ServerConfig{NodeID: uint32(n.ID), Credentials: c.credentials, Faults: n.Faults, Loops: loops}, clearingHandler{n.Server})
 	go n.transport.Serve(listener)
 	clusterMap.GetNode(n.ID).Address = listener.Addr().String()
 	c.SetMap(clusterMap)

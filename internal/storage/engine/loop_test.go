@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskio"
+)
+
+// The stores share one event loop. Each subtest stalls the first one at another kind of call of its committer.
+func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
+	for name, stallsAt := range map[string]func(errorfs.OpKind) bool{
+		"new segment": func(errorfs.OpKind) bool { return true },
+		"write":       func(kind errorfs.OpKind) bool { return kind == errorfs.OpFileWriteAt },
+		"sync":        func(kind errorfs.OpKind) bool { return kind == errorfs.OpFileSyncData },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isStalled atomic.Bool
+			entered, release := make(chan struct{}), make(chan struct{})
+			enter := sync.OnceFunc(func() { close(entered) })
+			stalled := openStoppedStore(t, newManualOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isStalled.Load() && stallsAt(operation.Kind) {
+					enter()
+					<-release
+				}
+				return nil
+			}))))
+			stalled.background.Go(stalled.committer.run)
+			isStalled.Store(true)
+			waiter := NewWaiter()
+			require.NoError(t, stalled.Submit("key", testPartition, newCommit(1), nil, waiter))
+			<-entered
+			writeVersion(t, openStore(t, newManualOptions(vfs.NewMem())), "key", 1, 100)
+			close(release)
+			require.NoError(t, waiter.Wait(nil))
+		})
+	}
+}
+
+func TestFailedGroupOnTheSyncThreadIsNeitherAcknowledgedNorReplayed(t *testing.T) {
+	for _, failure := range []struct {
+		operation FileOperation
+		errno     syscall.Errno
+	}{{FileWrite, syscall.ENOSPC}, {FileSync, syscall.EIO}} {
+		t.Run(fmt.Sprint(failure.errno), func(t *testing.T) {
+			var failsOnce atomic.Bool
+			options := newManualOptions(diskio.DefaultFS)
+			options.Directory = t.TempDir()
+			s := openStoppedStore(t, options)
+			require.NoError(t, s.checkpointer.writeCheckpoint())
+			// After Open, this affects only the writes of the sync thread.
+			s.options.InjectFault = func(operation FileOperation) error {
+				if operation == failure.operation && failsOnce.Swap(false) {
+					return failure.errno
+				}
+				return nil
+			}
+			s.background.Go(s.committer.run)
+			require.NoError(t, s.Apply("before", testPartition, newCommit(1), nil))
+			require.NotNil(t, s.committer.syncThread)
+			failsOnce.Store(true)
+			require.ErrorIs(t, s.Apply("failed", testPartition, newCommit(2), nil), failure.errno)
+			require.NoError(t, s.Apply("after", testPartition, newCommit(3), nil))
+
+			// This is Close without its checkpoint.
+			s.isClosed.Store(true)
+			s.queue.close()
+			s.background.Wait()
+			s.closeFiles()
+			require.NoError(t, s.locks.release())
+			replayed := openStore(t, options)
+			require.Equal(t, Recovery{ReplayedRecordCount: 2}, replayed.GetRecovery())
+			for key, expected := range map[string]protocol.StateID{"before": newStateID(1), "failed": {}, "after": newStateID(3)} {
+				require.Equal(t, expected, getState(t, replayed, key).State.ID, "key=%q", key)
+			}
+		})
+	}
+}
