@@ -119,6 +119,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Batching in the RPC transport](rpc-batching.md): how messages share a system call.
 - [A small ring of decoded states](state-cache.md): how changed states are kept without heap objects, and what a message still costs.
 - [Batching by the load of the processors](batching-by-load.md): why the proxy has no shards, and what sets the interval between writes.
+- [An event loop for the storage server](event-loop.md): how readers and commits share one thread, and why syncs use no io_uring.
 - [The commit interval, the monitor thread and the lane for changes](commit-interval.md): which waits and wake-ups of a server are worth their cost.
 - [The cost of a message, and busy hosts](message-cost.md): why one connection to a host was not enough.
 - [One process per host](storage-host.md): why the servers of a machine share their connections.
