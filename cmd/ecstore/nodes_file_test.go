@@ -20,11 +20,12 @@ func TestReadNodesFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []placement.Node{{Name: "a", Rack: "Zürich 1", Weight: 50}}, nodes)
 	for content, expected := range map[string]string{
-		"":                         "line 1 is not valid JSON",
+		"":                         "the file is empty",
 		"[\n{\"name\": \"a\"},\n]": "line 3 is not valid JSON",
 		"[{\"name\": \"a\"}]\n[{\"name\": \"b\"}]": "line 2 is not valid JSON",
 		`{"name": "a"}`:                  "expected a JSON array",
-		`[{}, {"weight": "100"}]`:        "node 2 of 2: json: cannot unmarshal string",
+		`[{}, {"weight": "100"}]`:        "node 2 of 2: weight has the JSON string",
+		"[{},\n{\n\"weight\": 100.0}]":   "line 3: node 2 of 2: weight has the JSON number 100.0: expected an integer",
 		`[{"weight": 0}]`:                "weight must be at least 1",
 		`[{"rak": "r1"}]`:                `unknown field "rak"`,
 		`[null]`:                         "expected a JSON object",

@@ -40,6 +40,7 @@ type proxyFlags struct {
 	cacheSize    byteSize
 	certificate  security.CertificateFiles
 	uploadExpiry time.Duration
+	rolesFile    string
 	balancers    []string
 	s3           s3.Config
 }
@@ -56,6 +57,7 @@ func newProxyCommand() *cobra.Command {
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
 	flags.BoolVar(&options.s3.AuditLog, "audit-log", false, "log every change and every denied request")
 	flags.StringSliceVar(&options.balancers, "trusted-balancer", nil, "IP `address` or network of a load balancer, whose X-Forwarded-For names the client in the log")
+	flags.StringVar(&options.rolesFile, "roles-file", "", "JSON array of the roles for which OIDC tokens get temporary credentials")
 	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted, unless a lifecycle rule selects it")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
@@ -72,6 +74,9 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	var err error
 	if config.TrustedBalancers, err = parseNetworks(f.balancers); err != nil {
 		return fmt.Errorf("--trusted-balancer: %w", err)
+	}
+	if config.Roles, err = readRolesFile(f.rolesFile); err != nil {
+		return err
 	}
 	if config.TLS, err = watchCertificate(&f.certificate, p.metrics); err != nil {
 		return err

@@ -19,6 +19,7 @@ var clients = []struct {
 }{
 	{"aws", "the aws CLI, version 2", []string{"aws", "--version"}, "aws-cli/2.", map[string]scenario{
 		"transfer": testAWSTransfer, "sync": testAWSSync, "access": testAWSAccess, "renderers": testAWSRendererExample, "lifecycle": testAWSLifecycle,
+		"sessions": testAWSSessions,
 	}},
 	{"boto3", "python3 with boto3 1.36 or later", []string{"python3", "-c", "import boto3; print(tuple(map(int, boto3.__version__.split('.'))) >= (1, 36))"}, "True", map[string]scenario{
 		"script": testBoto3, "renderers": testBoto3RendererExample,

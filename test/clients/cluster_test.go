@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/proxy/s3/sts/oidctest"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -41,6 +42,7 @@ type testCluster struct {
 	certificateFile string
 	roots           *x509.CertPool
 	tunnelURL       string
+	issuer          *oidctest.Issuer
 	// tunneledHosts holds the HOST:PORT of each accepted CONNECT request.
 	tunneledHosts sync.Map
 }
@@ -48,10 +50,11 @@ type testCluster struct {
 func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{Cluster: devclustertest.Start(t, devclustertest.Options{}), roots: x509.NewCertPool()}
 	keyFile := c.writeCertificate(t)
-	c.Kill("proxy-1")
+	c.Kill("proxy-0", "proxy-1")
+	c.configureRole(t)
 	proxy := c.GetProcess("proxy-1")
 	proxy.Argv = append(proxy.Argv, "--domain", domain, "--tls-certificate", c.certificateFile, "--tls-key", keyFile)
-	c.Restart("proxy-1")
+	c.Restart("proxy-0", "proxy-1")
 	c.startTunnel(t, proxy.Address)
 	c.transports = []transport{
 		{name: "http-path-style", endpoint: c.Endpoints[0]},

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"ecstore/internal/proxy/s3/sts"
 )
 
 // needsLogLine reports whether the ended request r, whose handler has returned err, belongs in the log.
@@ -17,7 +19,7 @@ func (s *Server) needsLogLine(r *request, err error) bool {
 	}
 	// A flood that is shed before its authentication has no effect, and must stay cheap.
 	isShed := r.accessKey == nil && err != nil && classifyError(err) == errSlowDown
-	return r.isWrite() && r.operation != preflightOperation && !isShed
+	return (r.isWrite() && r.operation != preflightOperation || r.operation == stsOperation) && !isShed
 }
 
 // logRequest writes the line of the ended request r, whose handler has returned err.
@@ -54,10 +56,26 @@ func (s *Server) logDeletion(r *request, target deleteTarget, err error) {
 
 // appendLogAttributes identifies the request and its caller. It omits the query, which can contain a signature or a token.
 func (r *request) appendLogAttributes(attributes []slog.Attr, key string) []slog.Attr {
-	return append(attributes,
+	attributes = append(attributes,
 		slog.String("request_id", string(r.appendID(nil))), slog.String("operation", r.operation.name),
 		slog.String("bucket", r.bucketName), slog.String("key", key), slog.String("remote_address", r.RemoteAddress),
 		slog.String("client_address", r.findClientAddress().String()), slog.String("access_key_id", truncateText(r.signature.AccessKeyID)))
+	if r.session != nil {
+		attributes = appendIdentity(attributes, r.session.Identity)
+	} else if r.stsCall != nil {
+		attributes = appendIdentity(attributes, r.stsCall.identity)
+	}
+	if r.stsCall != nil {
+		attributes = appendIfSet(appendIfSet(attributes, "action", r.stsCall.action), "issued_key_id", r.stsCall.issuedKeyID)
+	}
+	return attributes
+}
+
+func appendIdentity(attributes []slog.Attr, identity sts.Identity) []slog.Attr {
+	attributes = appendIfSet(attributes, "parent_key_id", identity.ParentKeyID)
+	attributes = appendIfSet(attributes, "session_name", identity.SessionName)
+	attributes = appendIfSet(attributes, "role", identity.Role)
+	return appendIfSet(attributes, "web_subject", identity.WebSubject)
 }
 
 func appendIfSet(attributes []slog.Attr, name, value string) []slog.Attr {

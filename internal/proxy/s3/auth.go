@@ -14,17 +14,22 @@ import (
 
 // authenticate sets r.accessKey if the request has a valid signature, and leaves it nil if the
 // request has none.
-func (s *Server) authenticate(r *request) (err error) {
+func (s *Server) authenticate(r *request) error { return s.authenticateWith(s.verifier, r) }
+
+func (s *Server) authenticateWith(verifier *sigv4.Verifier, r *request) (err error) {
 	signed := sigv4.Request{Method: r.Method, Path: r.path, RawPath: r.RawPath, Query: r.query, Headers: r.Headers}
-	if r.signature, err = s.verifier.Parse(&signed, r.now); err != nil {
+	if r.signature, err = verifier.Parse(&signed, r.now); err != nil {
 		return err
+	}
+	if catalog.IsSessionKeyID(r.signature.AccessKeyID) {
+		return s.authenticateSession(verifier, r, &signed)
 	}
 	if r.signature.AccessKeyID != "" {
 		accessKey, err := s.config.Catalog.GetAccessKey(context.Background(), r.signature.AccessKeyID)
 		if err != nil {
 			return convertCatalogError(err)
 		}
-		if err := s.verifier.Verify(&signed, &r.signature, accessKey.Secret); err != nil {
+		if err := verifier.Verify(&signed, &r.signature, accessKey.Secret); err != nil {
 			return err
 		}
 		if err := checkExpiry(accessKey, r.now); err != nil {

@@ -134,7 +134,7 @@ func (r *request) recheckAccessKey(ctx context.Context) error {
 	if err != nil {
 		return convertCatalogError(err)
 	}
-	return checkExpiry(accessKey, r.config.Now())
+	return r.checkValidity(accessKey, r.config.Now())
 }
 
 // explainAbandonment replaces object.ErrAbandoned if the client is still connected.

@@ -105,7 +105,9 @@ func truncateText(text string) string {
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
 	r.stopHeartbeat()
-	if r.Status == 0 && failure == errSlowDown {
+	if r.Status == 0 && r.operation == stsOperation {
+		err = errors.Join(err, r.sendSTSError(failure))
+	} else if r.Status == 0 && failure == errSlowDown {
 		r.AddHeaderLines(xmlContentType)
 		r.Send(failure.Code.Status, slowDownDocument)
 	} else if r.Status == 0 || r.IsSendingChunks() {

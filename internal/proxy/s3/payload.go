@@ -87,7 +87,7 @@ func (p *payload) selectEncoding(r *request) error {
 		return nil
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
-		verifier = sigv4.NewChain(&r.signature, r.accessKey.Secret)
+		verifier = sigv4.NewChain(&r.signature, r.getSigningSecret())
 	default:
 		digest, err := hex.DecodeString(mode)
 		if err != nil || len(digest) != sha256.Size {

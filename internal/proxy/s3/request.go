@@ -16,6 +16,7 @@ import (
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/proxy/s3/sts"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/s3api/httpheader"
 	"ecstore/internal/s3api/s3err"
@@ -44,6 +45,10 @@ type request struct {
 
 	signature sigv4.Signature
 	caller
+	// session is nil unless the request is signed with temporary credentials.
+	session *sts.Session
+	// stsCall is nil unless the request is a call of STS.
+	stsCall *stsCall
 	// bucket is not nil in the handler of an operation on an existing bucket.
 	bucket *catalog.Bucket
 	// canReadTags is set for GetObject and HeadObject if the caller has policy.GetObjectTagging.

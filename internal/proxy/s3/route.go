@@ -118,6 +118,7 @@ var operations = []*operation{
 	{name: "PutCursor", route: route{bucketLevel, "PUT", feedapi.CursorSubresource}, handle: (*Server).putCursor, action: policy.PutCursor},
 	{name: "DeleteCursor", route: route{bucketLevel, "DELETE", feedapi.CursorSubresource}, handle: (*Server).deleteCursor, action: policy.PutCursor},
 
+	stsOperation,
 	preflightOperation,
 	unknownOperation,
 }
@@ -151,6 +152,10 @@ func (r *request) selectOperation() error {
 	}
 	selected := route{level: objectLevel, method: r.Method}
 	if r.bucketName == "" {
+		if r.isSTSCall() {
+			r.operation = stsOperation
+			return nil
+		}
 		selected.level = serviceLevel
 	} else if r.key == "" {
 		selected.level = bucketLevel
@@ -175,7 +180,10 @@ func (r *request) selectOperation() error {
 			return nil
 		}
 	}
-	if selected.selector != "" || selected == (route{bucketLevel, "POST", ""}) {
+	if selected == (route{bucketLevel, "POST", ""}) {
+		return s3err.NotImplemented.Errorf("form uploads (POST Object) are not supported; use a presigned PUT URL, or temporary credentials")
+	}
+	if selected.selector != "" {
 		return s3err.NotImplemented.Errorf("%.16s with subresource %q is not supported", r.Method, selected.selector)
 	}
 	return s3err.MethodNotAllowed.Errorf("method %.16q is not allowed on this resource", r.Method)

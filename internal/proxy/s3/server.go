@@ -28,6 +28,7 @@ import (
 	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
+	"ecstore/internal/proxy/s3/sts"
 	"ecstore/internal/proxy/transfer"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	Feeds *changefeed.Service
 	// PaceDownload, if not nil, wraps the streamed body of a GET, and may delay its bytes.
 	PaceDownload func(bucketName string, body object.Body) object.Body
+	// Roles are those of AssumeRoleWithWebIdentity.
+	Roles sts.Roles
 	// Region defaults to DefaultRegion.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects a bucket.
@@ -93,7 +96,8 @@ type Server struct {
 	// markerExtensions lets the concurrent stamped deletions of a bucket share one change of the catalog.
 	markerExtensions singleflight.Group
 	// rules maps a bucket name to its *bucketRules.
-	rules sync.Map
+	rules    sync.Map
+	sessions sts.Cache
 }
 
 // NewServer returns a Server that is ready for Serve.
@@ -187,6 +191,9 @@ func (s *Server) dispatch(r *request) error {
 	s.addCORSHeaders(r)
 	if r.ExceedsConnectionLimit || r.ExceedsHeadMemory {
 		return object.ErrOverloaded
+	}
+	if r.operation == stsOperation {
+		return r.operation.handle(s, r)
 	}
 	if r.operation.isFrequent && s.config.ShedEarly != nil {
 		if err := s.config.ShedEarly(r.bucketName, r.isWrite()); err != nil {

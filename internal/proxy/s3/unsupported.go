@@ -87,8 +87,10 @@ func (r *request) checkHeader(header httpheader.Field) error {
 		// With one owner, the bucket-owner ACLs mean the same as private.
 		isSupported = header.Value == "private" || header.Value == "bucket-owner-full-control" ||
 			header.Value == "bucket-owner-read" || header.Value == "public-read"
-	case "x-amz-security-token":
-		return s3err.InvalidToken.Errorf("temporary credentials are not supported")
+	case sessionTokenHeader:
+		if r.session == nil {
+			return s3err.InvalidToken.Errorf("the request has a session token, but is not signed with temporary credentials of this cluster")
+		}
 	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
 		if header.Value != ownerID {
 			return s3err.AccessDenied.Errorf("%s is %.64q, but the owner is %q", header.Name, header.Value, ownerID)

@@ -80,3 +80,16 @@ var (
 	SlowDown                             = Code{"SlowDown", 503}
 	XAmzContentSHA256Mismatch            = Code{"XAmzContentSHA256Mismatch", 400}
 )
+
+// The codes of temporary credentials and of STS.
+var (
+	ExpiredToken               = Code{"ExpiredToken", 400}
+	ExpiredTokenException      = Code{"ExpiredTokenException", 400}
+	IDPCommunicationError      = Code{"IDPCommunicationError", 503}
+	InvalidAction              = Code{"InvalidAction", 400}
+	InvalidIdentityToken       = Code{"InvalidIdentityToken", 400}
+	MalformedPolicyDocument    = Code{"MalformedPolicyDocument", 400}
+	MissingAuthenticationToken = Code{"MissingAuthenticationToken", 403}
+	PackedPolicyTooLarge       = Code{"PackedPolicyTooLarge", 400}
+	ValidationError            = Code{"ValidationError", 400}
+)

@@ -37,6 +37,9 @@ func (c *Catalog) PutAccessKey(accessKey catalog.AccessKey) {
 	c.accessKeys.Store(accessKey.ID, &accessKey)
 }
 
+// DeleteAccessKey revokes an access key.
+func (c *Catalog) DeleteAccessKey(id string) { c.accessKeys.Delete(id) }
+
 // GetAccessKey implements catalog.Catalog.
 func (c *Catalog) GetAccessKey(_ context.Context, id string) (*catalog.AccessKey, error) {
 	if value, found := c.accessKeys.Load(id); found {

@@ -42,6 +42,12 @@ func (s patternSet) matchSubject(subject string) bool {
 		s.wildcards != nil && s.wildcards.matchSubject(subject)
 }
 
+// CompileMatcher returns a function that reports whether a text matches any of patterns, which may contain * and ?.
+func CompileMatcher(patterns []string) (func(string) bool, error) {
+	set, err := compilePatterns(patterns, true)
+	return set.matchSubject, err
+}
+
 // matchAll reports whether subject matches every one of conditions.
 func matchAll(conditions []patternSet, subject string) bool {
 	return !slices.ContainsFunc(conditions, func(condition patternSet) bool { return !condition.matchSubject(subject) })

@@ -177,8 +177,14 @@ func (v *Verifier) parseCredential(signature *Signature, credential string, malf
 		return malformed.Errorf("Credential, SignedHeaders and Signature are required")
 	}
 	date := signature.timestamp[:dateLength]
-	if suffix, found := strings.CutPrefix(signature.scope, date); !found || suffix != v.scopeSuffix {
-		return malformed.Errorf("credential scope %.64q is wrong; expected %q", signature.scope, date+v.scopeSuffix)
+	suffix, hasDate := strings.CutPrefix(signature.scope, date)
+	expectedSuffix := v.scopeSuffix
+	if v.acceptsAnyRegion {
+		region, _, _ := strings.Cut(strings.TrimPrefix(suffix, "/"), "/")
+		expectedSuffix = "/" + region + v.scopeSuffix
+	}
+	if !hasDate || suffix != expectedSuffix {
+		return malformed.Errorf("credential scope %.64q is wrong; expected %.128q", signature.scope, date+expectedSuffix)
 	}
 	return nil
 }

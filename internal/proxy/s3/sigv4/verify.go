@@ -24,12 +24,22 @@ const (
 // Verifier verifies the signatures of one region. It is safe for concurrent use.
 type Verifier struct {
 	scopeSuffix string
-	workspaces  sync.Pool
+	// acceptsAnyRegion says that scopeSuffix lacks the region.
+	acceptsAnyRegion bool
+	workspaces       sync.Pool
 }
 
 // NewVerifier returns a Verifier for region.
 func NewVerifier(region string) *Verifier {
-	v := &Verifier{scopeSuffix: "/" + region + "/s3/aws4_request"}
+	return newVerifier("/"+region+"/s3/aws4_request", false)
+}
+
+// NewSTSVerifier returns a Verifier for one call of STS, whose clients sign for a region of their own choice. It must
+// not be reused, because its cache of signing keys does not distinguish regions.
+func NewSTSVerifier() *Verifier { return newVerifier("/sts/aws4_request", true) }
+
+func newVerifier(scopeSuffix string, acceptsAnyRegion bool) *Verifier {
+	v := &Verifier{scopeSuffix: scopeSuffix, acceptsAnyRegion: acceptsAnyRegion}
 	v.workspaces.New = func() any { return &workspace{signers: map[signerID]hash.Hash{}} }
 	return v
 }
