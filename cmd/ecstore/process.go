@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/base/admin"
@@ -155,6 +157,11 @@ func (p *process) serveDirectory(ctx context.Context, serve serveFunc) error {
 	defer lock.Close()
 	p.metrics = prometheus.NewRegistry()
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	usedSecret, acceptedSecrets := p.credentials.GetFingerprints()
+	promauto.With(p.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "ecstore_secret_info", Help: "Always 1. The labels are the fingerprints of the cluster secrets that the process has loaded.",
+		ConstLabels: prometheus.Labels{"uses": usedSecret, "accepts": strings.Join(acceptedSecrets, ",")},
+	}).Set(1)
 	return serve(ctx, p)
 }
 

@@ -176,7 +176,14 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 			}
 		}
 	})
-	s.setAdminHandlers(func() error { return nil }, func() any { return service.GetStatus() })
+	checkReady := func() error {
+		// A server with the wrong secret starts from its cache like one whose control plane is down.
+		if s.control.HasReachedControlPlane() {
+			return nil
+		}
+		return service.CheckSecret(ctx)
+	}
+	s.setAdminHandlers(checkReady, func() any { return service.GetStatus() })
 	<-ctx.Done()
 	if parent.Err() != nil {
 		return nil

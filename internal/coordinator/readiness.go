@@ -27,9 +27,7 @@ var ErrTooFewServers = errors.New("too few storage servers are reachable")
 func (c *Cluster) CheckReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	nodes := c.listHolders()
-	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
-	nodes = nodes[:min(len(nodes), readinessSampleSize)]
+	nodes := c.sampleHolders()
 	replyCount := 0
 	var lastErr error
 	for _, err := range c.pingNodes(ctx, nodes) {
@@ -43,6 +41,41 @@ func (c *Cluster) CheckReady(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("%w: %d of %d answered, and a request needs %d: %v", ErrTooFewServers, replyCount, len(nodes), protocol.VoteQuorum, lastErr)
+}
+
+// CheckSecret fails unless more servers accept the cluster secret of this process than refuse it or might. A server
+// that is down counts for neither, so that the first servers of a stopped cluster can start.
+func (c *Cluster) CheckSecret(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	nodes := c.sampleHolders()
+	var acceptedCount, refusedCount, silentCount int
+	for _, err := range c.pingNodes(ctx, nodes) {
+		switch {
+		case err == nil:
+			acceptedCount++
+		case errors.Is(err, rpc.ErrAuthentication):
+			refusedCount++
+		case ctx.Err() != nil:
+			silentCount++
+		}
+		if 2*acceptedCount > len(nodes) {
+			return nil
+		}
+	}
+	if refusedCount > 0 && refusedCount >= acceptedCount {
+		return fmt.Errorf("%d of %d storage servers have another cluster secret: check --secret-file", refusedCount, len(nodes))
+	}
+	if silentCount > 0 && refusedCount+silentCount >= acceptedCount {
+		return fmt.Errorf("%w to confirm the cluster secret: %d of %d did not answer", ErrTooFewServers, silentCount, len(nodes))
+	}
+	return nil
+}
+
+func (c *Cluster) sampleHolders() []protocol.NodeID {
+	nodes := c.listHolders()
+	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
+	return nodes[:min(len(nodes), readinessSampleSize)]
 }
 
 // FindUnreachable returns the servers that do not answer a ping within the reply timeout. It returns none if

@@ -125,7 +125,7 @@ func runClientHandshake(s *socket, credentials *security.Credentials, local hell
 	}
 	remote, err := h.readHello(serverMACPurpose, local.version)
 	if err != nil {
-		return hello{}, err
+		return hello{}, classifyTLSError(err)
 	}
 	if err := compareHellos(local, remote); err != nil {
 		return hello{}, err
@@ -266,8 +266,11 @@ func appendValue[T greeting | helloHeader | helloIdentity | routeHeader](destina
 	return destination
 }
 
+// classifyTLSError recognizes the refusal of either certificate. In TLS 1.3, that of the client's is an alert after the handshake.
 func classifyTLSError(err error) error {
-	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+	_, isRefusedLocally := errors.AsType[*tls.CertificateVerificationError](err)
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	if isRefusedLocally || isNetworkError && networkError.Op == "remote error" {
 		return fmt.Errorf("%w: %w", errSecretMismatch, err)
 	}
 	return err

@@ -64,10 +64,11 @@ type cluster struct {
 	repairWaitStart atomic.Pointer[time.Time]
 }
 
-func startCluster(t *testing.T, nodeCount int) *cluster {
+// startCluster passes arguments to `ecstore dev`.
+func startCluster(t *testing.T, nodeCount int, arguments ...string) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, faultRandom: newFaultRandom(t)}
-	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--proxies", fmt.Sprint(proxyCount), "--partitions", fmt.Sprint(partitionCount)}})
+	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: append(arguments, "--proxies", fmt.Sprint(proxyCount), "--partitions", fmt.Sprint(partitionCount))})
 	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
 		c.servers = append(c.servers, process.ID)
 	}

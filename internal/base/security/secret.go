@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"ecstore/internal/base/fsutil"
@@ -25,14 +26,18 @@ const (
 	MACSize = sha256.Size
 
 	maxSecretFileSize = 4096
+	fingerprintSize   = 4
+	// acceptedPrefix starts a line with a secret that the process accepts from others, but does not use itself.
+	acceptedPrefix = "accept:"
 	// minDistinctByteCount rejects placeholders such as a repeated character.
 	minDistinctByteCount = 8
 )
 
-// Credentials holds the keys derived from a cluster secret. It is safe for
-// concurrent use.
+// Credentials holds the keys derived from the cluster secret in use, and during a rotation also from
+// the accepted ones. It is safe for concurrent use.
 type Credentials struct {
-	macKey []byte
+	// macKeys starts with the key of the secret in use.
+	macKeys [][]byte
 	// getIdentity is lazy because a loopback cluster needs no certificates.
 	getIdentity func() *identity
 }
@@ -82,38 +87,78 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return credentials, nil
 }
 
-// ParseCredentials derives credentials from the content of a secret file,
-// ignoring a UTF-8 byte order mark and all whitespace.
+// ParseCredentials derives credentials from the content of a secret file, ignoring a UTF-8 byte order mark and all whitespace.
+// Each line that starts with acceptedPrefix is an accepted secret, and the other lines together are the secret in use.
 func ParseCredentials(content []byte) (*Credentials, error) {
 	if len(content) > maxSecretFileSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxSecretFileSize)
 	}
-	secret := bytes.Join(bytes.Fields(bytes.TrimPrefix(content, []byte("\ufeff"))), nil)
+	secrets, lineNumber := [][]byte{nil}, 0
+	for line := range bytes.Lines(bytes.TrimPrefix(content, []byte("\ufeff"))) {
+		lineNumber++
+		line = bytes.Join(bytes.Fields(line), nil)
+		accepted, isAccepted := bytes.CutPrefix(line, []byte(acceptedPrefix))
+		if !isAccepted {
+			secrets[0] = append(secrets[0], line...)
+			continue
+		}
+		if err := validateSecret(accepted); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		secrets = append(secrets, accepted)
+	}
+	if err := validateSecret(secrets[0]); err != nil {
+		return nil, err
+	}
+	return deriveCredentials(secrets...), nil
+}
+
+func validateSecret(secret []byte) error {
 	if len(secret) < MinSecretSize {
-		return nil, fmt.Errorf("secret has %d bytes, expected at least %d random bytes", len(secret), MinSecretSize)
+		return fmt.Errorf("secret has %d bytes, expected at least %d random bytes", len(secret), MinSecretSize)
 	}
 	distinctBytes := map[byte]bool{}
 	for _, value := range secret {
 		distinctBytes[value] = true
 	}
 	if len(distinctBytes) < minDistinctByteCount {
-		return nil, fmt.Errorf("secret has only %d distinct byte values, expected random bytes", len(distinctBytes))
+		return fmt.Errorf("secret has only %d distinct byte values, expected random bytes", len(distinctBytes))
 	}
-	return deriveCredentials(secret), nil
+	return nil
 }
 
-// ComputeMAC returns the HMAC-SHA256 of message. purpose separates the uses of
+// ComputeMAC returns the HMAC-SHA256 of message under the secret in use. purpose separates the uses of
 // the key and must not contain a zero byte.
 func (c *Credentials) ComputeMAC(purpose string, message []byte) []byte {
-	mac := hmac.New(sha256.New, c.macKey)
+	return computeMAC(c.macKeys[0], purpose, message)
+}
+
+// ComputeAllMACs returns the result of ComputeMAC, followed by that under each accepted secret.
+func (c *Credentials) ComputeAllMACs(purpose string, message []byte) (macs [][]byte) {
+	for _, key := range c.macKeys {
+		macs = append(macs, computeMAC(key, purpose, message))
+	}
+	return macs
+}
+
+func computeMAC(key []byte, purpose string, message []byte) []byte {
+	mac := hmac.New(sha256.New, key)
 	mac.Write(append([]byte(purpose), 0))
 	mac.Write(message)
 	return mac.Sum(nil)
 }
 
-// VerifyMAC reports, in constant time, whether mac equals ComputeMAC(purpose, message).
+// VerifyMAC reports whether mac is one of ComputeAllMACs(purpose, message). Each comparison takes constant time.
 func (c *Credentials) VerifyMAC(purpose string, message, mac []byte) bool {
-	return hmac.Equal(mac, c.ComputeMAC(purpose, message))
+	return slices.ContainsFunc(c.macKeys, func(key []byte) bool { return hmac.Equal(mac, computeMAC(key, purpose, message)) })
+}
+
+// GetFingerprints returns names for the secret in use and for the accepted ones, which do not reveal them.
+func (c *Credentials) GetFingerprints() (used string, accepted []string) {
+	for _, mac := range c.ComputeAllMACs("fingerprint", nil) {
+		accepted = append(accepted, hex.EncodeToString(mac[:fingerprintSize]))
+	}
+	return accepted[0], accepted[1:]
 }
 
 func generateSecret() []byte {
@@ -122,11 +167,13 @@ func generateSecret() []byte {
 	return hex.AppendEncode(nil, random)
 }
 
-func deriveCredentials(secret []byte) *Credentials {
-	return &Credentials{
-		macKey:      deriveKey(secret, "mac"),
-		getIdentity: sync.OnceValue(func() *identity { return deriveIdentity(secret) }),
+// deriveCredentials takes the secret in use first.
+func deriveCredentials(secrets ...[]byte) *Credentials {
+	c := &Credentials{getIdentity: sync.OnceValue(func() *identity { return deriveIdentity(secrets) })}
+	for _, secret := range secrets {
+		c.macKeys = append(c.macKeys, deriveKey(secret, "mac"))
 	}
+	return c
 }
 
 func deriveKey(secret []byte, purpose string) []byte {

@@ -47,6 +47,8 @@ func TestInvalidSecretIsRejected(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                              "has 0 bytes",
 		testSecret[1:] + "\n":           "has 31 bytes",
+		testSecret + "\naccept: short":  "line 2: secret has 5 bytes",
+		"accept: " + testSecret:         "has 0 bytes",
 		strings.Repeat("ab", 32):        "only 2 distinct",
 		strings.Repeat(testSecret, 200): "exceeds the limit",
 	} {
@@ -100,6 +102,24 @@ func TestSecretFileThatEveryUserCanAccessIsRefused(t *testing.T) {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, "chmod o-rwx")
+		}
+	}
+}
+
+func TestOnlyAdjacentStepsOfARotationAcceptEachOther(t *testing.T) {
+	newSecret := strings.ToUpper(testSecret)
+	steps := []*Credentials{
+		parseSecret(t, testSecret),
+		parseSecret(t, testSecret[:10]+"\r\n"+testSecret[10:]+"\r\naccept: "+newSecret+"\r\n"),
+		parseSecret(t, "\ufeffaccept:"+testSecret+"\n"+newSecret),
+		parseSecret(t, newSecret),
+	}
+	for clientIndex, client := range steps {
+		for serverIndex, server := range steps {
+			isMACValid := server.VerifyMAC("test", nil, client.ComputeMAC("test", nil)) && client.VerifyMAC("test", nil, server.ComputeMAC("test", nil))
+			handshakeError := runTLSHandshake(server.NewServerTLSConfig(), client.NewClientTLSConfig())
+			isAdjacent := max(clientIndex-serverIndex, serverIndex-clientIndex) <= 1
+			require.Equal(t, []bool{isAdjacent, isAdjacent}, []bool{isMACValid, handshakeError == nil}, "client=%d server=%d", clientIndex, serverIndex)
 		}
 	}
 }

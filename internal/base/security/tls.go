@@ -19,35 +19,40 @@ import (
 // instead of the host that they dial, so addresses can change freely.
 const ServerName = "member.ecstore.internal"
 
-// identity is the certificate authority and the member certificate. Both are
-// pure functions of the secret, so members never exchange certificates.
+// identity is the certificate authorities and the member certificate. They are
+// pure functions of the secrets, so members never exchange certificates.
 type identity struct {
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	member    tls.Certificate
+	// authorities has the PEM form of roots.
+	authorities []byte
+	roots       *x509.CertPool
+	member      tls.Certificate
 }
 
-func deriveIdentity(secret []byte) *identity {
+func deriveAuthority(secret []byte) (*x509.Certificate, ed25519.PrivateKey) {
 	authorityKey := ed25519.NewKeyFromSeed(deriveKey(secret, "authority key"))
 	template := newCertificateTemplate(1, "ecstore cluster authority")
 	template.IsCA = true
 	template.KeyUsage = x509.KeyUsageCertSign
-	authority := signCertificate(template, template, authorityKey, authorityKey)
+	return signCertificate(template, template, authorityKey, authorityKey), authorityKey
+}
 
-	memberKey := ed25519.NewKeyFromSeed(deriveKey(secret, "member key"))
-	template = newCertificateTemplate(2, ServerName)
+// deriveIdentity trusts the authority of each secret, and takes the member certificate from the first.
+func deriveIdentity(secrets [][]byte) *identity {
+	authority, authorityKey := deriveAuthority(secrets[0])
+	memberKey := ed25519.NewKeyFromSeed(deriveKey(secrets[0], "member key"))
+	template := newCertificateTemplate(2, ServerName)
 	template.DNSNames = []string{ServerName}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	member := signCertificate(template, authority, memberKey, authorityKey)
 
-	roots := x509.NewCertPool()
-	roots.AddCert(authority)
-	return &identity{
-		authority: authority,
-		roots:     roots,
-		member:    tls.Certificate{Certificate: [][]byte{member.Raw}, PrivateKey: memberKey, Leaf: member},
+	result := &identity{roots: x509.NewCertPool(), member: tls.Certificate{Certificate: [][]byte{member.Raw}, PrivateKey: memberKey, Leaf: member}}
+	for _, secret := range secrets {
+		root, _ := deriveAuthority(secret)
+		result.roots.AddCert(root)
+		result.authorities = append(result.authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})...)
 	}
+	return result
 }
 
 // newCertificateTemplate has no effective expiry: a holder of the secret could
@@ -100,7 +105,7 @@ type TLSFiles struct {
 	KeyFile       string
 }
 
-// WriteTLSFiles writes the authority certificate and the member's certificate
+// WriteTLSFiles writes the authority certificates and the member's certificate
 // and key into directory with mode 0600, replacing earlier files.
 func (c *Credentials) WriteTLSFiles(directory string) (TLSFiles, error) {
 	if err := fsutil.CreateDirectory(directory); err != nil {
@@ -112,12 +117,12 @@ func (c *Credentials) WriteTLSFiles(directory string) (TLSFiles, error) {
 		CertFile:      filepath.Join(directory, "member.pem"),
 		KeyFile:       filepath.Join(directory, "member-key.pem"),
 	}
-	for path, block := range map[string]*pem.Block{
-		files.TrustedCAFile: {Type: "CERTIFICATE", Bytes: identity.authority.Raw},
-		files.CertFile:      {Type: "CERTIFICATE", Bytes: identity.member.Leaf.Raw},
-		files.KeyFile:       {Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(identity.member.PrivateKey))},
+	for path, content := range map[string][]byte{
+		files.TrustedCAFile: identity.authorities,
+		files.CertFile:      pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.member.Leaf.Raw}),
+		files.KeyFile:       pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(identity.member.PrivateKey))}),
 	} {
-		if err := fsutil.WriteFile(path, pem.EncodeToMemory(block), 0o600); err != nil {
+		if err := fsutil.WriteFile(path, content, 0o600); err != nil {
 			return TLSFiles{}, fmt.Errorf("write TLS file %s: %w", path, err)
 		}
 	}

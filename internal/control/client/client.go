@@ -74,6 +74,8 @@ type Client struct {
 	// lookaheadEnd is LogCheckEnd for a check that has found at most one later entry.
 	lookaheadEnd atomic.Pointer[ClockPair]
 	probes       singleflight.Group
+	// hasLoaded says that a load from etcd has succeeded.
+	hasLoaded atomic.Bool
 	// hasProbeFailed describes the latest probe of the log.
 	hasProbeFailed atomic.Bool
 	// Log is nil before FollowCatalogLog.
@@ -198,6 +200,9 @@ func (c *Client) GetMap() *placement.Map { return c.State.Load().ClusterMap }
 
 // GetClusterVersion returns the highest version of the formats that this process may write.
 func (c *Client) GetClusterVersion() format.Version { return c.GetMap().ClusterVersion }
+
+// HasReachedControlPlane is false while the client has only ever had its cache.
+func (c *Client) HasReachedControlPlane() bool { return c.hasLoaded.Load() }
 
 // GetSettings returns the newest known settings.
 func (c *Client) GetSettings() control.Settings { return c.State.Load().Settings }

@@ -139,6 +139,7 @@ func (c *Client) LoadState() (int64, error) {
 	}
 	next.UpdateLookahead(local)
 	defer control.Notify(c.logChecks)
+	c.hasLoaded.Store(true)
 	return response.Header.Revision, c.ReplaceState(replaced, next)
 }
 

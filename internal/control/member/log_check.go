@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -27,7 +28,7 @@ func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.Un
 	return handle(ctx, request)
 }
 
-// runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends.
+// runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends. It shares its log with runKeyRemovals.
 func (s *Server) runLogComparisons(ctx context.Context) {
 	var currentMap atomic.Pointer[placement.Map]
 	for refreshMap(ctx, s.local, &currentMap) != nil {
@@ -38,6 +39,9 @@ func (s *Server) runLogComparisons(ctx context.Context) {
 	log, disconnect := s.openLog(currentMap.Load)
 	// The disconnection fails a pending read, which would delay the member's stop by a deadline.
 	context.AfterFunc(ctx, disconnect)
+	var removals sync.WaitGroup
+	defer removals.Wait()
+	removals.Go(func() { s.runKeyRemovals(ctx, log) })
 	for {
 		missingSequence, err := catalogdb.DB{Database: s.local}.CheckLogEnd(ctx, log)
 		if missingSequence > 0 || err == nil {

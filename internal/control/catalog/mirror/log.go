@@ -28,8 +28,9 @@ import (
 // a checkpoint, and a new one only when an operator accepts the loss of entries. Trim replaces the old entries by a snapshot.
 type Log struct {
 	store object.Store
-	// secretCipher keeps the secrets of access keys from a reader of the storage servers' disks.
-	secretCipher       cipher.AEAD
+	// secretCiphers keep the secrets of access keys from a reader of the storage servers' disks. The first one encrypts,
+	// and the others are those of the accepted cluster secrets.
+	secretCiphers      []cipher.AEAD
 	storedCount        atomic.Int64
 	lacksSnapshotSpace atomic.Bool
 	// lastEnd is nil until FindLaterSequence has found the end of the log, and after each of its errors.
@@ -51,14 +52,21 @@ func IsLaterTermStart(sequence int64) bool { return sequence > 1 && sequence%ter
 
 // NewLog returns the log in store.
 func NewLog(store object.Store, credentials *security.Credentials) *Log {
-	// Neither call fails for a key of security.MACSize bytes.
-	block, _ := aes.NewCipher(credentials.ComputeMAC("catalog log", nil))
-	secretCipher, _ := cipher.NewGCMWithRandomNonce(block)
-	return &Log{store: store, secretCipher: secretCipher}
+	log := &Log{store: store}
+	for _, key := range credentials.ComputeAllMACs("catalog log", nil) {
+		// Neither call fails for a key of security.MACSize bytes.
+		block, _ := aes.NewCipher(key)
+		secretCipher, _ := cipher.NewGCMWithRandomNonce(block)
+		log.secretCiphers = append(log.secretCiphers, secretCipher)
+	}
+	return log
 }
 
 // GetClusterVersion returns the cluster version that the store of l knows.
 func (l *Log) GetClusterVersion() format.Version { return l.store.GetClusterVersion() }
+
+// ReadClock returns a time that the clocks of most servers of one partition have reached.
+func (l *Log) ReadClock() (time.Time, error) { return l.store.ReadClock(object.LogSnapshotKey) }
 
 // mayHaveUnlinkedTerm reports whether the log may have a log term that its snapshot does not lead to. Releases before
 // version 4 began a log term with an entry alone, and the upgrade ends with a snapshot.
@@ -134,7 +142,7 @@ func (l *Log) encodeChange(change catalog.Change) ([]byte, error) {
 	for id, key := range change.AccessKeys {
 		if key != nil {
 			encrypted := *key
-			encrypted.Secret = base64.StdEncoding.EncodeToString(l.secretCipher.Seal(nil, nil, []byte(key.Secret), []byte(id)))
+			encrypted.Secret = base64.StdEncoding.EncodeToString(l.secretCiphers[0].Seal(nil, nil, []byte(key.Secret), []byte(id)))
 			change.AccessKeys[id] = &encrypted
 		}
 	}
@@ -166,16 +174,22 @@ func (l *Log) decryptSecrets(change *catalog.Change) {
 		if key == nil {
 			continue
 		}
-		secret, err := base64.StdEncoding.DecodeString(key.Secret)
-		if err == nil {
-			secret, err = l.secretCipher.Open(nil, nil, secret, []byte(id))
-		}
-		key.Secret = string(secret)
-		if err != nil {
-			key.Secret = ""
+		key.Secret = l.decryptSecret(id, key.Secret)
+		if key.Secret == "" {
 			slog.Warn("an access key in the catalog's log was encrypted with another cluster secret", "access_key_id", id)
 		}
 	}
+}
+
+// decryptSecret returns an empty string if no cipher fits.
+func (l *Log) decryptSecret(id, encoded string) string {
+	encrypted, _ := base64.StdEncoding.DecodeString(encoded) // Open refuses a partial result.
+	for _, secretCipher := range l.secretCiphers {
+		if secret, err := secretCipher.Open(nil, nil, encrypted, []byte(id)); err == nil {
+			return string(secret)
+		}
+	}
+	return ""
 }
 
 // UpdateContents applies the changes after contents.LogSequence, with one read for each and up to three more.

@@ -19,8 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/base/admin"
-	"ecstore/internal/base/fsutil"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/testutil/testport"
 	"ecstore/internal/tools/clusterfile"
@@ -140,7 +138,7 @@ func (c *Cluster) Terminate(names ...string) { c.endProcesses(syscall.SIGTERM, n
 
 func (c *Cluster) endProcesses(signal syscall.Signal, names []string) {
 	for _, name := range names {
-		if pid := fsutil.FindLockHolder(c.GetProcess(name).DataDirectory); pid != 0 {
+		if pid := c.GetProcess(name).FindLockHolder(); pid != 0 {
 			require.NoError(c.t, syscall.Kill(pid, signal))
 		}
 	}
@@ -149,7 +147,7 @@ func (c *Cluster) endProcesses(signal syscall.Signal, names []string) {
 		process := c.GetProcess(name)
 		peerAddress, hasPeerAddress := process.LookupFlag("--peer-address")
 		require.Eventually(c.t, func() bool {
-			return fsutil.FindLockHolder(process.DataDirectory) == 0 && isPortFree(process.Address) && isPortFree(c.GetAdminAddress(name)) &&
+			return process.FindLockHolder() == 0 && isPortFree(process.Address) && isPortFree(c.GetAdminAddress(name)) &&
 				(!hasPeerAddress || isPortFree(peerAddress))
 		}, waitTimeout, pollInterval)
 	}
@@ -170,13 +168,13 @@ func (c *Cluster) Restart(names ...string) {
 	}
 	require.NoError(c.t, clusterfile.Write(filepath.Join(c.Directory, clusterfile.FileName), c.Cluster))
 	for _, name := range names {
-		address := c.GetAdminAddress(name)
+		process := c.GetProcess(name)
 		isReady := assert.Eventually(c.t, func() bool {
-			err := admin.CheckReady(c.t.Context(), address)
+			err := process.CheckReady(c.t.Context())
 			return err == nil || strings.Contains(err.Error(), coordinator.ErrTooFewServers.Error())
 		}, waitTimeout, pollInterval, "%s is not ready", name)
 		if !isReady {
-			content, _ := os.ReadFile(c.GetProcess(name).GetLogPath())
+			content, _ := os.ReadFile(process.GetLogPath())
 			c.t.Fatalf("the log of %s ends with:\n%s", name, content[max(0, len(content)-8<<10):])
 		}
 	}
