@@ -38,6 +38,8 @@ type Bucket struct {
 	Feed Feed `json:"feed,omitzero"`
 	// StampedMarkersUntil is the time until which the storage servers look for old hidden markers of stamped deletions. It needs format 4.
 	StampedMarkersUntil time.Time `json:"stamped_markers_until,omitzero"`
+	// Quota is zero unless an operator has set it, which needs format 4.
+	Quota Quota `json:"quota,omitzero"`
 	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags, Lifecycle and Feed.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.

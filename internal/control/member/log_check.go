@@ -28,7 +28,7 @@ func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.Un
 	return handle(ctx, request)
 }
 
-// runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends. It shares its log with runKeyRemovals.
+// runLogComparisons updates s.confirmation once per LogPollInterval, until ctx ends. It shares its log with runKeyRemovals and runQuotas.
 func (s *Server) runLogComparisons(ctx context.Context) {
 	var currentMap atomic.Pointer[placement.Map]
 	for refreshMap(ctx, s.local, &currentMap) != nil {
@@ -39,9 +39,10 @@ func (s *Server) runLogComparisons(ctx context.Context) {
 	log, disconnect := s.openLog(currentMap.Load)
 	// The disconnection fails a pending read, which would delay the member's stop by a deadline.
 	context.AfterFunc(ctx, disconnect)
-	var removals sync.WaitGroup
-	defer removals.Wait()
-	removals.Go(func() { s.runKeyRemovals(ctx, log) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.runKeyRemovals(ctx, log) })
+	tasks.Go(func() { s.runQuotas(ctx, log) })
 	for {
 		missingSequence, err := catalogdb.DB{Database: s.local}.CheckLogEnd(ctx, log)
 		if missingSequence > 0 || err == nil {

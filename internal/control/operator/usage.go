@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/control/usage"
 	"ecstore/internal/placement"
@@ -28,10 +29,13 @@ func CollectUsage(ctx context.Context, d catalogdb.DB, prober *Prober, m *placem
 	if err != nil {
 		return nil, err
 	}
-	report := usage.Collect(m, s.Catalog.ListBuckets(), func(requests map[protocol.NodeID]*usage.Request) map[protocol.NodeID]*usage.Reply {
-		return prober.exchangeUsage(ctx, m, requests)
+	return prober.collectUsage(ctx, m, s.Catalog.ListBuckets()), ctx.Err()
+}
+
+func (p *Prober) collectUsage(ctx context.Context, m *placement.Map, buckets []*catalog.Bucket) *usage.Report {
+	return usage.Collect(m, buckets, func(requests map[protocol.NodeID]*usage.Request) map[protocol.NodeID]*usage.Reply {
+		return p.exchangeUsage(ctx, m, requests)
 	})
-	return report, ctx.Err()
 }
 
 func (p *Prober) exchangeUsage(ctx context.Context, m *placement.Map, requests map[protocol.NodeID]*usage.Request) map[protocol.NodeID]*usage.Reply {

@@ -26,9 +26,13 @@ type Bucket struct {
 	Objects int64     `json:"objects"`
 	Bytes   int64     `json:"bytes"`
 	// Uploads counts the unfinished multipart uploads, and UploadBytes the size of their parts.
-	Uploads     int64 `json:"uploads"`
-	UploadBytes int64 `json:"upload_bytes"`
+	Uploads     int64         `json:"uploads"`
+	UploadBytes int64         `json:"upload_bytes"`
+	Quota       catalog.Quota `json:"quota,omitzero"`
 }
+
+// GetTotal returns what counts toward the quota.
+func (b *Bucket) GetTotal() Total { return Total{b.Objects + b.Uploads, b.Bytes + b.UploadBytes} }
 
 // Report is the usage of a cluster.
 type Report struct {
@@ -86,7 +90,7 @@ func Collect(m *placement.Map, buckets []*catalog.Bucket, exchange Exchange) *Re
 	for index, bucket := range buckets {
 		prefix := bucket.FormatKey("")
 		report.Buckets[index] = Bucket{
-			Name: bucket.Name, Created: bucket.Created, Objects: prefixes[prefix].Count, Bytes: prefixes[prefix].Bytes,
+			Name: bucket.Name, Created: bucket.Created, Quota: bucket.Quota, Objects: prefixes[prefix].Count, Bytes: prefixes[prefix].Bytes,
 			Uploads: prefixes[object.UploadNamespace+prefix].Count, UploadBytes: prefixes[object.PartNamespace+prefix].Bytes,
 		}
 	}

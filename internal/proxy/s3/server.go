@@ -210,6 +210,9 @@ func (s *Server) dispatch(r *request) error {
 		return err
 	}
 	if r.isWrite() {
+		if err := r.checkQuota(); err != nil {
+			return err
+		}
 		if r.needsInterimProbes() {
 			r.UseInterimProbes()
 		}

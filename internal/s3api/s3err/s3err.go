@@ -72,6 +72,7 @@ var (
 	NotImplemented                       = Code{"NotImplemented", 501}
 	ObjectLockConfigurationNotFoundError = Code{"ObjectLockConfigurationNotFoundError", 404}
 	PreconditionFailed                   = Code{"PreconditionFailed", 412}
+	QuotaExceeded                        = Code{"QuotaExceeded", 403}
 	RequestTimeout                       = Code{"RequestTimeout", 400}
 	RequestTimeTooSkewed                 = Code{"RequestTimeTooSkewed", 403}
 	ServiceUnavailable                   = Code{"ServiceUnavailable", 503}
