@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,16 @@ func TestGrowingSegmentsReplaceFreeFilesWithinTheQuota(t *testing.T) {
 		}
 		require.Less(t, fileBytes, int64(testQuotaBytes))
 	}
+}
+
+func TestOverlongFileIsDeletedInsteadOfRecycled(t *testing.T) {
+	s := openWithoutCompactors(t)
+	s.mutex.Lock()
+	s.primary.addFreeFile(freeFile{id: 1, fileBytes: s.options.SegmentBytes, freed: time.Second})
+	s.primary.addFreeFile(freeFile{id: 2, fileBytes: 3 * s.options.SegmentBytes, freed: time.Second})
+	s.mutex.Unlock()
+	s.primary.deleteFreeFiles(0)
+	file, _ := s.primary.takeFreeFile()
+	require.EqualValues(t, 1, file.id)
+	require.Empty(t, s.primary.free)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 
 	"ecstore/internal/storage/engine/diskio"
@@ -104,9 +105,20 @@ func (t *tier) freeEmptySegments(now time.Duration) {
 	durable := s.checkpointer.getDurableGeneration()
 	for g := range t.empty {
 		if g.generation <= durable && g.readableUntil <= now && s.space.tryUnregisterSegment(g) {
-			t.free = append(t.free, freeFile{g.id, g.fileBytes, now})
+			t.addFreeFile(freeFile{g.id, g.fileBytes, now})
 		}
 	}
+}
+
+// addFreeFile requires Store.mutex. A file that one long group has made longer than two segments goes first, as one that is due for
+// deletion: a segment in it would count as garbage, and be compacted at once.
+func (t *tier) addFreeFile(file freeFile) {
+	if file.fileBytes <= 2*t.segmentBytes {
+		t.free = append(t.free, file)
+		return
+	}
+	file.freed = math.MinInt64
+	t.free = slices.Insert(t.free, 0, file)
 }
 
 // takeFreeFile returns the newest free file, so that a surplus grows old and is deleted. finishReuse must follow.
