@@ -61,6 +61,7 @@ func newDevCommand() *cobra.Command {
 	command.Flag("proxy-cache-size").DefValue = ""
 	flags.Var((*byteSize)(&config.FlashQuotaBytes), "flash-quota", "give each storage server a flash directory with this quota")
 	command.Flag("flash-quota").DefValue = ""
+	flags.IntVar(&config.FirstFlashIndex, "flash-from", 0, "give a flash directory only to the storage processes from this index on")
 	flags.BoolVar(&emulatesHardDisks, "hard-disks", false, "emulate a hard disk without a page cache for each storage server")
 	flags.StringArrayVar(&config.StorageFlags, "storage-flag", nil, "extra argument for each storage server, such as --storage-flag=--log-level=debug")
 	flags.StringArrayVar(&config.ProxyFlags, "proxy-flag", nil, "extra argument for each proxy")
@@ -82,6 +83,7 @@ func inheritDevLayout(command *cobra.Command, config *devcluster.Config) error {
 	for name, value := range map[string]int{
 		"nodes": stored.NodeCount, "proxies": stored.ProxyCount, "controls": stored.ControlCount, "disks-per-host": stored.DisksPerHost,
 		"racks": stored.RackCount, "partitions": stored.PartitionCount, "base-port": stored.BasePort, "flash-quota": int(stored.FlashQuotaBytes),
+		"flash-from": stored.FirstFlashIndex,
 	} {
 		if !command.Flags().Changed(name) {
 			err = errors.Join(err, command.Flags().Set(name, strconv.Itoa(value)))

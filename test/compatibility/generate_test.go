@@ -35,7 +35,9 @@ func TestGenerateArchive(t *testing.T) {
 		t.Skip("-generate is not set")
 	}
 	require.NoFileExists(t, *archivePath)
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--proxies", "1", "--partitions", "8", "--storage-flag=--commit-interval=30ms"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{
+		"--proxies", "1", "--partitions", "8", "--storage-flag=--commit-interval=30ms", "--flash-quota", fmt.Sprint(flashQuotaBytes), "--flash-from", "13",
+	}})
 	g := &generator{manifest: manifest{Objects: map[string]*expectedObject{}}, t: t, client: cluster.NewS3Client(0)}
 	g.createBucket()
 	g.putLifecycle()

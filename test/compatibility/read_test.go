@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -69,8 +70,17 @@ func TestEachDirectoryOpensWithoutRepair(t *testing.T) {
 	})
 }
 
+// getStoreOptions includes the flash directory that `ecstore dev` may have put beside the store in directory.
+func getStoreOptions(directory string) engine.Options {
+	flashDirectory := filepath.Join(filepath.Dir(directory), "flash")
+	if _, err := os.Stat(flashDirectory); err != nil {
+		return engine.Options{Directory: directory}
+	}
+	return engine.Options{Directory: directory, FlashDirectory: flashDirectory, FlashQuotaBytes: flashQuotaBytes}
+}
+
 func requireIntactStore(t *testing.T, directory string) {
-	disk, err := engine.Open(engine.Options{Directory: directory})
+	disk, err := engine.Open(getStoreOptions(directory))
 	require.NoError(t, err)
 	defer disk.Close()
 	recovery := disk.GetRecovery()

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -167,7 +168,8 @@ func (u *upgrade) waitForVersion(version format.Version, awaitedProcesses ...str
 func requireLatestStoreFormat(t *testing.T, cluster *devclustertest.Cluster) {
 	for _, server := range cluster.FilterByRole(clusterfile.RoleStorage) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			content, err := os.ReadFile(filepath.Join(server.DataDirectory, "store", "FORMAT"))
+			options := getStoreOptions(filepath.Join(server.DataDirectory, "store"))
+			content, err := os.ReadFile(filepath.Join(cmp.Or(options.FlashDirectory, options.Directory), "FORMAT"))
 			require.NoError(t, err)
 			require.Equal(t, fmt.Sprintf("ecstore store format %d\n", format.Latest), string(content), server.ID)
 		}, waitTimeout, pollInterval)

@@ -23,7 +23,11 @@ import (
 	"ecstore/internal/tools/feedclient"
 )
 
-const copyRunHeader = "X-Ecstore-Copy-Run"
+const (
+	copyRunHeader = "X-Ecstore-Copy-Run"
+	// flashQuotaBytes is that of storage-13 and storage-14 in the archive. The other servers have no flash directory.
+	flashQuotaBytes = 64 << 20
+)
 
 // sendCopyRunRequest returns the token of the newest copy run of the bucket. The method POST first starts another run.
 func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method string) (token string) {
@@ -82,6 +86,22 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 	}
 	require.NoError(t, iterator.Close())
 	require.Len(t, found, 6, "%v", found)
+}
+
+func TestVersion4ArchiveHasRecordsInBothTiers(t *testing.T) {
+	directory := extractVersion4Archive(t)
+	var flashBytes, hardDiskBytes int64
+	for _, name := range []string{"storage-13", "storage-14"} {
+		disk, err := engine.Open(getStoreOptions(filepath.Join(directory, name, "store")))
+		require.NoError(t, err)
+		stats := disk.GetStats()
+		require.NoError(t, disk.Close())
+		require.NotNil(t, stats.Flash, name)
+		// The moves since Open say nothing about the archive.
+		flashBytes, hardDiskBytes = flashBytes+stats.Flash.LiveBytes, hardDiskBytes+stats.LiveBytes-stats.Flash.LiveBytes-stats.Flash.MovedBytes
+	}
+	require.Positive(t, flashBytes)
+	require.Positive(t, hardDiskBytes)
 }
 
 func TestReleaseRefusesVersion4Directories(t *testing.T) {

@@ -42,6 +42,8 @@ type Config struct {
 	ProxyCount int `json:"proxies"`
 	// FlashQuotaBytes, if not 0, gives each storage server a flash directory inside its own.
 	FlashQuotaBytes int64 `json:"flash_quota_bytes,omitempty"`
+	// FirstFlashIndex is the number of storage processes, from the first, that get no flash directory.
+	FirstFlashIndex int `json:"first_flash_index,omitempty"`
 	// The flags follow the launcher's own arguments, and so override them.
 	StorageFlags       []string          `json:"storage_flags"`
 	ProxyFlags         []string          `json:"proxy_flags"`

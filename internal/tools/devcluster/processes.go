@@ -183,7 +183,7 @@ func (c *Config) describeStorageServers(nodes []placement.Node) []clusterfile.Pr
 	}
 	for index := range processes {
 		process := &processes[index]
-		if c.FlashQuotaBytes != 0 {
+		if c.FlashQuotaBytes != 0 && index >= c.FirstFlashIndex {
 			c.addFlashDirectories(process)
 		}
 		if c.NodeCount > largeNodeCount {
