@@ -25,9 +25,10 @@ func listBuckets(ctx context.Context, s *operatorSession, _ []string) error {
 		return fmt.Errorf("cannot count the objects: no voter has answered for %d partitions; see `ecstore status`", count)
 	}
 	return s.printResult(answer.Usage.Buckets, func(w io.Writer) {
-		fmt.Fprintln(w, "NAME\tCREATED\tOBJECTS\tSIZE\tUPLOADS\tUPLOAD-SIZE\tQUOTA")
+		fmt.Fprintln(w, "NAME\tCREATED\tOBJECTS\tSIZE\tUPLOADS\tUPLOAD-SIZE\tVERSIONS\tVERSION-SIZE\tQUOTA")
 		for _, b := range answer.Usage.Buckets {
-			fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%s\n", b.Name, b.Created.Format(time.RFC3339), b.Objects, formatBytes(b.Bytes), b.Uploads, formatBytes(b.UploadBytes), formatQuota(b.Quota))
+			fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%d\t%s\t%s\n", b.Name, b.Created.Format(time.RFC3339), b.Objects, formatBytes(b.Bytes),
+				b.Uploads, formatBytes(b.UploadBytes), b.Versions, formatBytes(b.VersionBytes), formatQuota(b.Quota))
 		}
 	})
 }

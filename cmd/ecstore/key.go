@@ -56,6 +56,8 @@ func newKeyCreateCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&key.Description, "description", "", "what the key is for")
 	command.Flags().BoolVar(&key.ReadOnly, "read-only", false, "allow only reads")
+	command.Flags().BoolVar(&key.NoDeleteVersions, "no-delete-versions", false, "deny the deletion of versions, and changes of versioning and lifecycle rules")
+	command.Flags().BoolVar(&key.NoDelete, "no-delete", false, "deny every deletion, and what --no-delete-versions denies")
 	command.Flags().StringArrayVar(&key.Buckets, "bucket", nil, "allow only the objects in `BUCKET[/PREFIX/]`; repeatable")
 	command.Flags().StringVar(&expiry, "expires", "", "end of the key's validity: a duration such as 720h, or an RFC 3339 time")
 	return command
@@ -97,6 +99,17 @@ func formatExpiry(key *catalog.AccessKey) string {
 	return key.Expires.Format(time.RFC3339)
 }
 
+// formatDeletions says what key may delete.
+func formatDeletions(key *catalog.AccessKey) string {
+	switch {
+	case key.ReadOnly || key.NoDelete:
+		return "nothing"
+	case key.NoDeleteVersions:
+		return "undoable"
+	}
+	return "all"
+}
+
 // listedKey hides the secret of an access key, by shadowing its field.
 type listedKey struct {
 	*catalog.AccessKey
@@ -114,9 +127,10 @@ func newKeyListCommand() *cobra.Command {
 			listed[index].AccessKey = key
 		}
 		return s.printResult(listed, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tCREATED\tREAD-ONLY\tBUCKETS\tDESCRIPTION\tEXPIRES")
+			fmt.Fprintln(w, "ID\tCREATED\tREAD-ONLY\tBUCKETS\tDESCRIPTION\tEXPIRES\tDELETES")
 			for _, key := range keys {
-				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\t%s\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, formatScopes(key.Buckets), key.Description, formatExpiry(key))
+				fmt.Fprintf(w, "%s\t%s\t%t\t%s\t%q\t%s\t%s\n", key.ID, key.Created.Format(time.RFC3339), key.ReadOnly, formatScopes(key.Buckets),
+					key.Description, formatExpiry(key), formatDeletions(key))
 			}
 		})
 	})

@@ -29,13 +29,16 @@ import (
 	"ecstore/internal/proxy"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
+	"ecstore/internal/s3api/versionapi"
 )
 
 // unreadableObject is one line of `object list-unreadable`.
 type unreadableObject struct {
 	// Bucket is empty for a hidden record, whose Key is then the quoted store key.
-	Bucket    string               `json:"bucket"`
-	Key       string               `json:"key"`
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	// VersionID is empty in an unversioned bucket, and for a current version from before versioning.
+	VersionID string               `json:"version_id,omitempty"`
 	Partition protocol.PartitionID `json:"partition"`
 	Fragments int                  `json:"fragments"`
 	HasQuorum bool                 `json:"has_quorum"`
@@ -158,14 +161,24 @@ func printUnreadable(s *operatorSession, keys iter.Seq2[operator.UnreadableKey, 
 		for _, name := range key.AbandonedServers {
 			abandonedServers[name] = true
 		}
-		if bucket, objectKey, isObject := catalog.ParseKey(key.Key); isObject {
+		storeKey, versionField := key.Key, ""
+		if headKey, id, isEntry := object.ParseEntryKey(key.Key); isEntry {
+			storeKey, line.VersionID = headKey, versionapi.FormatID(id)
+		} else if !key.HistoryID.IsZero() {
+			line.VersionID = versionapi.FormatID(key.HistoryID)
+		}
+		if line.VersionID != "" {
+			versionField = " version_id=" + line.VersionID
+		}
+		if bucket, objectKey, isObject := catalog.ParseKey(storeKey); isObject {
 			line.Bucket, line.Key = bucket, objectKey
 		}
 		count++
 		if s.useJSON {
 			err = json.NewEncoder(s.output).Encode(line)
 		} else {
-			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t may_recover=%t\n", line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover)
+			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t may_recover=%t%s\n",
+				line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover, versionField)
 		}
 		if err != nil {
 			return err

@@ -20,6 +20,7 @@ import (
 	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3"
 	"ecstore/internal/proxy/s3/multipart"
+	"ecstore/internal/proxy/versionexpiry"
 	"ecstore/internal/rpc"
 )
 
@@ -109,6 +110,9 @@ func (f *proxyFlags) serveProxy(ctx context.Context, p *process) error {
 	p.control.FollowCatalogLog(ctx, mirror.NewLog(store, p.credentials))
 	expiry := &multipart.Expiry{Catalog: p.control, Default: f.uploadExpiry, AuditLogger: audit.NewLogger(p.logger, config.AccessLog || config.AuditLog)}
 	go s3.RunCollector(ctx, config.Store, expiry, slog.Default())
+	go versionexpiry.NewService(versionexpiry.Config{
+		Store: store, Catalog: p.control, Logger: slog.Default(), AuditLogger: expiry.AuditLogger, Registerer: p.metrics,
+	}).Run(ctx)
 
 	feedsEnded := make(chan struct{})
 	go func() {

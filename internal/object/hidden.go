@@ -34,4 +34,6 @@ type TagMergeRequest struct {
 	Check     func(current Info) error
 	Tags      string
 	Timestamp TagTimestamp
+	// IsVersioned says that Key is a head of a VersionStore.
+	IsVersioned bool
 }

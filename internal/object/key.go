@@ -67,6 +67,13 @@ func FormatDeletionKey(keyPrefix string) string { return mirrorNamespace + "/del
 // a catalog key, which full disks still accept, because a run may be needed to free their space.
 func FormatCopyRunsKey(bucket string) string { return mirrorNamespace + "/copy-runs/" + bucket }
 
+// ExpiryKeyPrefix starts the store keys of the records of expiry in versioned buckets.
+const ExpiryKeyPrefix = mirrorNamespace + "/expiry/"
+
+// FormatExpiryKey returns the store key of the record of expiry in the versioned bucket whose keys start with keyPrefix. It is
+// a catalog key, which full disks still accept, because expiry frees their space.
+func FormatExpiryKey(keyPrefix string) string { return ExpiryKeyPrefix + keyPrefix }
+
 // IsCatalogKey reports whether key is that of a copy of a catalog change.
 func IsCatalogKey(key string) bool { return strings.HasPrefix(key, mirrorNamespace) }
 

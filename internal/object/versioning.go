@@ -21,12 +21,27 @@ type Versioning struct {
 	Interval time.Duration
 }
 
+// RestoreRequest writes a new version of Key with the bytes, attributes and tags of its version with ID.
+type RestoreRequest struct {
+	Key    string
+	ID     HistoryID
+	Client Client
+	// ComputeHeaders returns the headers of the new version. Its error fails the request, which it must do for a hidden source.
+	ComputeHeaders func(source Info) (string, error)
+	// These have the meaning that they have in PutRequest.
+	DateHeaders func(headers string, modification Modification) string
+	Condition   *Condition
+	Versioning  Versioning
+}
+
 // VersionStore is a Store whose keys can have a history. Each key argument is that of the head, which holds the current
 // version. A head must be changed only by the methods below, and by a Put or Compose with Versioning.
 type VersionStore interface {
 	Store
 	// GetVersion is Get for the version with id. It fails with a HiddenError for a delete marker.
 	GetVersion(request GetRequest, id HistoryID) (Object, error)
+	// RestoreVersion fails with ErrNotFound if the source is missing. It moves no bytes of a large object while all its servers are up.
+	RestoreVersion(request RestoreRequest) (Info, error)
 	// UpdateVersionTags replaces the tags of the version with id, or of the current one if id is nil, and returns the ID of that version.
 	UpdateVersionTags(key string, id *HistoryID, tags string, client Client) (HistoryID, error)
 	// DeleteVersion removes the version with id for good, and makes the preceding one current if necessary. It succeeds for a

@@ -63,7 +63,7 @@ func (c *readCall) hasCachedBytes(state *protocol.State) bool {
 }
 
 func (c *readCall) isBodyRequired(state *protocol.State) bool {
-	return c.needsBody == nil || c.needsBody(buildInfo(state))
+	return !state.IsHidden() && (c.needsBody == nil || c.needsBody(buildInfo(state)))
 }
 
 // readObject reads without admission or sharing. It fills in result and, unless it is nil, marker.

@@ -101,23 +101,25 @@ func (k *historyKeys) WaitForDeadline() { time.Sleep(k.proxy.cluster.GetTiming()
 
 func (*historyKeys) GenerateNonce() uint64 { return rand.Uint64() }
 
-// CopyObject links the fragments of a large object as a completion does, and copies the bytes of any other.
 func (k *historyKeys) CopyObject(sourceKey string, source *protocol.State, key string, condition *change.Condition) error {
+	return k.writeCopy(sourceKey, source, object.ComposeRequest{Key: key, Headers: source.Values[protocol.RegisterHeaders]}, condition)
+}
+
+// writeCopy links the fragments of a large object as a completion does, and copies the bytes of any other. It takes the key, the
+// client and the headers from request.
+func (k *historyKeys) writeCopy(sourceKey string, source *protocol.State, request object.ComposeRequest, condition *change.Condition) error {
 	original := source.Marker
 	// The checksums in the fragments depend on the seed and the parts, which also determine the order of the bytes.
 	marker := &protocol.Marker{Size: original.Size, Checksum: original.Checksum, Seed: original.Seed, Parts: original.Parts, Attributes: original.Attributes}
+	request.Sources, request.Tags = []object.Source{{Key: sourceKey, Size: marker.Size, Checksum: marker.Checksum}}, source.Values[protocol.RegisterTags]
 	joiner := &partJoiner{
 		proxy: k.proxy, marker: marker, partMarkers: []*protocol.Marker{marker}, isLinkable: true,
-		sources: sourceList{{Key: sourceKey, Version: source.ID.Version.ID}},
-		request: &object.ComposeRequest{
-			Key: key, Sources: []object.Source{{Key: sourceKey, Size: marker.Size, Checksum: marker.Checksum}},
-			Headers: source.Values[protocol.RegisterHeaders], Tags: source.Values[protocol.RegisterTags],
-		},
+		sources: sourceList{{Key: sourceKey, Version: source.ID.Version.ID}}, request: &request,
 	}
 	options := change.WriteOptions{Version: generateVersionID(), Condition: condition, TagTimestamp: source.ID.Metadata[protocol.RegisterTags]}
 	if marker.Size > maxUnlinkedSize {
 		// The write checks its condition only after it has moved the bytes.
-		current, err := k.ReadState(key)
+		current, err := k.ReadState(request.Key)
 		if err == nil {
 			err = condition.Check(current, 0)
 		}
@@ -138,6 +140,7 @@ func (k *historyKeys) CopyObject(sourceKey string, source *protocol.State, key s
 func (k *historyKeys) copyBytes(joiner *partJoiner, source *protocol.State, options change.WriteOptions) error {
 	p, content, marker := k.proxy, joiner.request.Sources[0], options.Marker
 	request := object.PutRequest{Key: joiner.request.Key, Size: marker.Size, Headers: joiner.request.Headers, Tags: joiner.request.Tags}
+	request.Client, request.DateHeaders = joiner.request.Client, joiner.request.DateHeaders
 	request.Finish = func(checksum uint64) (string, error) {
 		if checksum != content.Checksum {
 			return "", fmt.Errorf("%w: the copy of key=%q has checksum %016x, expected %016x", object.ErrUnavailable, content.Key, checksum, content.Checksum)

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/history"
+	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/virtualtime"
 )
 
@@ -196,4 +197,27 @@ func TestOverwritesBeyondTheBudgetsSucceed(t *testing.T) {
 			writers.Wait()
 		})
 	}
+}
+
+func TestKeyWithALostVersionStaysWritable(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		p, cluster := newSmallProxy(t, t.TempDir())
+		// An object of two stripes has no whole copy.
+		body := generateBody(2 * erasure.MaxStripeLength)
+		deletedID := requireVersion(t, p, "b/deleted", body)
+		requireVersion(t, p, "b/discarded", body)
+		for _, node := range cluster.Nodes[:protocol.MaxUnavailableSlots+1] {
+			node.Stop()
+			node.FS = storagetest.NewMemoryFS()
+			node.Start(protocol.ReplicaEmpty)
+		}
+		time.Sleep(time.Minute)
+		_, err := putVersion(p, "b/deleted", bytes.NewReader(nil), 0, object.Versioning{})
+		require.ErrorIs(t, err, object.ErrNotArchived)
+		deleteVersion(t, p, "b/deleted", deletedID)
+		markerID, err := p.DiscardHead("b/discarded", "", nil)
+		require.NoError(t, err)
+		expected := []object.HistoryID{requireVersion(t, p, "b/deleted", nil), requireVersion(t, p, "b/discarded", nil), markerID}
+		require.Equal(t, expected, listVersionIDs(t, p, "b/"))
+	})
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 
@@ -124,6 +125,46 @@ func (w *versionWrite) linkStagedBody(client object.Client, condition *change.Co
 		return object.Info{}, err
 	}
 	return buildInfo(write.Result()), nil
+}
+
+// RestoreVersion implements object.VersionStore.
+func (p *Proxy) RestoreVersion(request object.RestoreRequest) (info object.Info, _ error) {
+	versions, keys := p.openHistory(request.Key, nil)
+	var restored protocol.State
+	var sourceKey string
+	findSource := func() error {
+		key, source, err := versions.FindVersion(request.ID)
+		if err != nil {
+			return err
+		}
+		sourceKey, restored, restored.Marker = key, *source, new(*source.Marker)
+		// The new version is a local write, so it has no stamp.
+		_, restored.Marker.Attributes = protocol.SplitEnvelope(source.Marker.Attributes)
+		restored.Values[protocol.RegisterHeaders], err = request.ComputeHeaders(buildInfo(source))
+		return err
+	}
+	if err := findSource(); err != nil {
+		return info, keys.classifyError(err)
+	}
+	replacement := history.Replacement{Versioning: request.Versioning, Condition: convertCondition(request.Condition)}
+	replacement.Write = func(condition *change.Condition) error {
+		completeProposal := condition.CompleteProposal
+		condition.CompleteProposal = func(proposed, base *protocol.State, wallNanos uint64) {
+			completeProposal(proposed, base, wallNanos)
+			info = buildInfo(proposed)
+		}
+		destination := object.ComposeRequest{
+			Key: request.Key, Client: request.Client, Headers: restored.Values[protocol.RegisterHeaders], DateHeaders: request.DateHeaders,
+		}
+		err := keys.writeCopy(sourceKey, &restored, destination, condition)
+		keys.hasTakenEffect = err == nil
+		if errors.Is(err, object.ErrSourceChanged) {
+			return cmp.Or(findSource(), err)
+		}
+		return err
+	}
+	_, err := versions.Replace(replacement)
+	return info, keys.classifyError(err)
 }
 
 // composeVersion runs the completion of a request with Versioning. A failed condition leaves the upload open for the next attempt.

@@ -13,9 +13,15 @@ func (p *Proxy) MergeTags(request object.TagMergeRequest) error {
 		return err
 	}
 	defer ticket.Finish()
-	merge := change.TagMerge{
-		Key: request.Key, Tags: request.Tags, Timestamp: request.Timestamp,
-		Check: func(current *protocol.State) error { return request.Check(buildInfo(current)) },
+	var merged protocol.State
+	merge := change.TagMerge{Key: request.Key, Tags: request.Tags, Timestamp: request.Timestamp, Check: func(current *protocol.State) error {
+		merged = *current
+		return request.Check(buildInfo(current))
+	}}
+	if err := merge.Run(executor{p, request.Client}); err != nil || !request.IsVersioned {
+		return classifyError(err)
 	}
-	return classifyError(merge.Run(executor{p, request.Client}))
+	versions, keys := p.openHistory(request.Key, nil)
+	merged.Values[protocol.RegisterTags], merged.ID.Metadata[protocol.RegisterTags], keys.hasTakenEffect = request.Tags, request.Timestamp, true
+	return keys.classifyError(versions.SpreadTags(request.Key, &merged))
 }

@@ -40,7 +40,9 @@ type Bucket struct {
 	StampedMarkersUntil time.Time `json:"stamped_markers_until,omitzero"`
 	// Quota is zero unless an operator has set it, which needs format 4.
 	Quota Quota `json:"quota,omitzero"`
-	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags, Lifecycle and Feed.
+	// Versioning is zero unless the bucket is versioned, which needs format 4.
+	Versioning Versioning `json:"versioning,omitzero"`
+	// ConfigurationVersion counts the changes of Policy, CORS, PublicRead, Tags, Lifecycle, Feed and Versioning.
 	ConfigurationVersion int `json:"configuration_version,omitempty"`
 	// DeletionToken is not empty while a deletion is pending. Clearing it cancels the deletion.
 	DeletionToken string `json:"deletion_token,omitempty"`
@@ -87,6 +89,9 @@ type AccessKey struct {
 	Description string    `json:"description,omitempty"`
 	Created     time.Time `json:"created"`
 	ReadOnly    bool      `json:"read_only,omitempty"`
+	// NoDeleteVersions denies every action that removes a version, and NoDelete also the writing of delete markers. Both need format 4.
+	NoDelete         bool `json:"no_delete,omitempty"`
+	NoDeleteVersions bool `json:"no_delete_versions,omitempty"`
 	// Buckets, if not empty, restricts the key to the objects in these scopes. A scope is BUCKET or BUCKET/PREFIX/.
 	Buckets []string `json:"buckets,omitempty"`
 	// Expires, if not zero, is the time from which the key is refused.

@@ -89,9 +89,11 @@ func emitUsage(emit func(name string, labels prometheus.Labels, value int64, hel
 		emit("bucket_bytes", labels, bucket.Bytes, "Total size of the objects in the bucket, before erasure coding.")
 		emit("bucket_uploads", labels, bucket.Uploads, "Unfinished multipart uploads to the bucket.")
 		emit("bucket_upload_bytes", labels, bucket.UploadBytes, "Total size of the parts of those uploads.")
+		emit("bucket_versions", labels, bucket.Versions, "Noncurrent versions in the bucket, without delete markers.")
+		emit("bucket_version_bytes", labels, bucket.VersionBytes, "Total size of those versions.")
 		if quota := bucket.Quota; quota.HasLimit() {
-			emit("bucket_quota_bytes", labels, quota.MaxBytes, "Limit on the bytes of the bucket and its uploads, or 0.")
-			emit("bucket_quota_objects", labels, quota.MaxObjects, "Limit on the objects and uploads of the bucket, or 0.")
+			emit("bucket_quota_bytes", labels, quota.MaxBytes, "Limit on the bytes of the bucket, its versions and its uploads, or 0.")
+			emit("bucket_quota_objects", labels, quota.MaxObjects, "Limit on the objects, versions and uploads of the bucket, or 0.")
 		}
 	}
 }

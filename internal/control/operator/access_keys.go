@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -19,6 +20,12 @@ import (
 
 // CreateAccessKey stores a new key, and returns once it works on every proxy that has a lease.
 func (o *Operator) CreateAccessKey(ctx context.Context, log *mirror.Log, key catalog.AccessKey) error {
+	if key.NoDelete || key.NoDeleteVersions {
+		// An older proxy would not apply the restriction.
+		if err := log.GetClusterVersion().Require(format.Version4, "a key that must not delete"); err != nil {
+			return err
+		}
+	}
 	if err := o.ReplayCatalogLog(ctx, log, false); err != nil {
 		return err
 	}

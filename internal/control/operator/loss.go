@@ -91,7 +91,7 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 		var dependentKeys []string
 		err := prober.scanKeys(ctx, cluster, partition, store, func(key UnreadableKey) bool {
 			isBlocked, unreadableCount = isBlocked || !key.HasQuorum && hasCaughtUp, unreadableCount+1
-			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
+			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && !object.IsEntryKey(key.Key) && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
 				loss.HiddenKeys = append(loss.HiddenKeys, key.Key)
 			}
 			return true

@@ -35,6 +35,8 @@ const (
 type UnreadableKey struct {
 	Key       string
 	Partition protocol.PartitionID
+	// HistoryID is that of the newest version that a server reports. It is zero in an unversioned bucket.
+	HistoryID protocol.HistoryID
 	health.KeyCondition
 	// RecoveryStep says what may make the key readable again, and is empty for a lost key. A scan sets it after a timeout, and ListUnreadable for all other causes.
 	RecoveryStep string
@@ -271,7 +273,12 @@ func (s *partitionScanner) visitUnreadable(ctx context.Context, keys []string, v
 				continue
 			}
 		}
-		if !visit(UnreadableKey{Key: keys[index], Partition: s.partition, KeyCondition: condition, RecoveryStep: recoverySteps[index]}) {
+		var newest protocol.State
+		for _, report := range reportsByKey[index] {
+			newest.Merge(&report.State)
+		}
+		key := UnreadableKey{Key: keys[index], Partition: s.partition, HistoryID: newest.GetEnvelope().HistoryID, KeyCondition: condition, RecoveryStep: recoverySteps[index]}
+		if !visit(key) {
 			return errScanStopped
 		}
 	}

@@ -26,13 +26,19 @@ type Bucket struct {
 	Objects int64     `json:"objects"`
 	Bytes   int64     `json:"bytes"`
 	// Uploads counts the unfinished multipart uploads, and UploadBytes the size of their parts.
-	Uploads     int64         `json:"uploads"`
-	UploadBytes int64         `json:"upload_bytes"`
-	Quota       catalog.Quota `json:"quota,omitzero"`
+	Uploads     int64 `json:"uploads"`
+	UploadBytes int64 `json:"upload_bytes"`
+	// Versions counts the noncurrent versions without the delete markers, and VersionBytes their size. A current version that
+	// has been noncurrent before still has its entry, and counts here too.
+	Versions     int64         `json:"versions"`
+	VersionBytes int64         `json:"version_bytes"`
+	Quota        catalog.Quota `json:"quota,omitzero"`
 }
 
 // GetTotal returns what counts toward the quota.
-func (b *Bucket) GetTotal() Total { return Total{b.Objects + b.Uploads, b.Bytes + b.UploadBytes} }
+func (b *Bucket) GetTotal() Total {
+	return Total{b.Objects + b.Uploads + b.Versions, b.Bytes + b.UploadBytes + b.VersionBytes}
+}
 
 // Report is the usage of a cluster.
 type Report struct {
@@ -92,6 +98,7 @@ func Collect(m *placement.Map, buckets []*catalog.Bucket, exchange Exchange) *Re
 		report.Buckets[index] = Bucket{
 			Name: bucket.Name, Created: bucket.Created, Quota: bucket.Quota, Objects: prefixes[prefix].Count, Bytes: prefixes[prefix].Bytes,
 			Uploads: prefixes[object.UploadNamespace+prefix].Count, UploadBytes: prefixes[object.PartNamespace+prefix].Bytes,
+			Versions: prefixes[object.EntryNamespace+prefix].Count, VersionBytes: prefixes[object.EntryNamespace+prefix].Bytes,
 		}
 	}
 	return report

@@ -80,7 +80,7 @@ func (c *committer) hasSentMarker() bool {
 
 func (c *committer) sendReservations(slots protocol.SlotSet) {
 	request := c.PrepareRequest(protocol.RequestReserve)
-	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive() && !c.omitsCommit
+	request.Consensus, request.IsDeletion = c.reservation, !c.state.IsLive() && !c.omitsCommit || c.state.GetEnvelope().IsDeletionRecord
 	for slot := range slots.All() {
 		if c.SendRequest(slot, c.getRoundTag()) {
 			c.commitPending.Add(slot)

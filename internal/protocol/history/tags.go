@@ -14,30 +14,36 @@ func (h *History) UpdateTags(requested *protocol.HistoryID, tags string) (protoc
 	if err != nil {
 		return protocol.HistoryID{}, err
 	}
+	return getID(updated), h.SpreadTags(key, updated)
+}
+
+// SpreadTags follows the commit of updated, a state of the head or the entry at key, and gives the other copy of its version the same tags.
+func (h *History) SpreadTags(key string, updated *protocol.State) error {
 	id := getID(updated)
 	if key == h.HeadKey {
 		// A writer that creates the entry after this read reads the head again.
 		entry, err := h.Keys.ReadState(h.formatEntryKey(id))
 		if err != nil || !entry.IsLive() || isRecord(entry) && mutation.IsDisabled("a tag update that finds a deletion record settles") {
-			return id, err
+			return err
 		}
 		if !mutation.IsDisabled("tags are merged into the entry") {
 			if err := h.mergeTags(h.formatEntryKey(id), entry, updated); err != nil {
-				return id, err
+				return err
 			}
 		}
 	}
 	// A promotion may have read the entry without these tags. It cannot replace a head that has been settled since.
 	var head *protocol.State
+	var err error
 	if mutation.IsDisabled("a tag update settles the key") {
 		head, err = h.Keys.ReadState(h.HeadKey)
 	} else {
 		head, err = h.settle()
 	}
 	if err != nil || mutation.IsDisabled("tags are merged into the head") {
-		return id, err
+		return err
 	}
-	return id, h.mergeTags(h.HeadKey, head, updated)
+	return h.mergeTags(h.HeadKey, head, updated)
 }
 
 // commitTags updates the head or the entry, and returns that key with its new state.

@@ -16,13 +16,18 @@ import (
 	"ecstore/internal/protocol/feed"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/versionapi"
 )
 
 // maxSegmentBytes ends a segment. One more event still leaves it an object of one stripe, which a proxy caches whole.
 const maxSegmentBytes = 512 << 10
 
-var eventTypes = [feed.KindCount]feedapi.EventType{
+// The byte with the type of an event is its feed.Kind or kindDeleteMarker, plus kindHasVersionID.
+const kindDeleteMarker, kindHasVersionID = feed.KindCount, 8
+
+var eventTypes = [kindDeleteMarker + 1]feedapi.EventType{
 	feed.KindCreated: feedapi.TypeCreated, feed.KindDeleted: feedapi.TypeDeleted, feed.KindTagged: feedapi.TypeTagged, feed.KindUntagged: feedapi.TypeUntagged,
+	kindDeleteMarker: feedapi.TypeDeleteMarker,
 }
 
 // segmentID names one segment.
@@ -57,16 +62,33 @@ func encodeSegment(prefix string, events []feed.Event, isGap bool) (data []byte,
 	for ; len(events) > 0 && len(data) < maxSegmentBytes; events = events[1:] {
 		event := &events[0]
 		sequencer := feed.NewSequencer(&event.ID)
-		data = append(append(codec.AppendString(data, event.Key[len(prefix):]), byte(event.Kind)), sequencer[:]...)
+		// An object with malformed attributes still gets its event, with the ETag of zeros.
+		attributes, _ := metadata.DecodeAttributes(event.Attributes)
+		id := attributes.Envelope.HistoryID
+		data = append(append(codec.AppendString(data, event.Key[len(prefix):]), encodeKind(event.Kind, &attributes.Envelope)), sequencer[:]...)
 		data = codec.AppendUvarint(data, feed.GetChangeNanos(&event.ID)/uint64(time.Millisecond))
-		if !event.IsDeleted {
-			// An object with malformed attributes still gets its event, with the ETag of zeros.
-			attributes, _ := metadata.DecodeAttributes(event.Attributes)
+		if !id.IsZero() {
+			data = codec.AppendUint64(codec.AppendUint64(data, id.Nanos), id.Nonce)
+		}
+		if !event.IsDeleted && !attributes.Envelope.IsHidden {
 			data = append(codec.AppendUvarint(data, uint64(event.Size)), attributes.MD5[:]...)
 			data = codec.AppendUvarint(data, uint64(attributes.PartCount))
 		}
 	}
 	return data, events
+}
+
+// encodeKind reports a hidden marker as a delete marker, or as a deletion if replication has written it into an unversioned bucket.
+func encodeKind(kind feed.Kind, envelope *object.Envelope) byte {
+	switch {
+	case envelope.HistoryID.IsZero() && envelope.IsHidden:
+		return byte(feed.KindDeleted)
+	case envelope.HistoryID.IsZero():
+		return byte(kind)
+	case envelope.IsHidden:
+		return byte(kindDeleteMarker) | kindHasVersionID
+	}
+	return byte(kind) | kindHasVersionID
 }
 
 // decodeSegment calls visit with each event whose key starts with prefix, which it must not retain. It returns errGap for a gap.
@@ -80,20 +102,31 @@ func decodeSegment(data []byte, prefix string, visit func(*feedapi.Event)) error
 	var event feedapi.Event
 	var size int64
 	for r.Len() > 0 && r.Err() == nil {
-		key, eventType := r.ReadBytes(object.MaxKeyLength), eventTypes[r.ReadEnum("kind", uint8(feed.KindCount-1))]
-		sequencer, millis := r.ReadRaw(len(feed.Sequencer{})), r.ReadSize()
+		key, kind := r.ReadBytes(object.MaxKeyLength), r.ReadUint8()
+		if kind&^kindHasVersionID > byte(kindDeleteMarker) {
+			r.Fail("kind=%d is unknown", kind)
+			break
+		}
+		eventType, sequencer, millis := eventTypes[kind&^kindHasVersionID], r.ReadRaw(len(feed.Sequencer{})), r.ReadSize()
+		var id object.HistoryID
+		if kind&kindHasVersionID != 0 {
+			id = object.HistoryID{Nanos: r.ReadUint64(), Nonce: r.ReadUint64()}
+		}
 		var digest []byte
 		var partCount uint64
-		if eventType != feedapi.TypeDeleted {
+		if !eventType.IsRemoval() {
 			size, digest, partCount = r.ReadSize(), r.ReadRaw(md5.Size), r.ReadBounded("part_count", math.MaxUint16)
 		}
 		if r.Err() != nil || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 			continue
 		}
 		event = feedapi.Event{Key: string(key), Type: eventType, Time: time.UnixMilli(millis).UTC(), Sequencer: hex.EncodeToString(sequencer)}
-		if eventType != feedapi.TypeDeleted {
+		if !eventType.IsRemoval() {
 			attributes := metadata.Attributes{MD5: [md5.Size]byte(digest), PartCount: int(partCount)}
 			event.Size, event.ETag = &size, strings.Trim(attributes.FormatETag(), `"`)
+		}
+		if !id.IsZero() {
+			event.VersionID = versionapi.FormatID(id)
 		}
 		visit(&event)
 	}

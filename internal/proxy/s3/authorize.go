@@ -36,6 +36,11 @@ func (s *Server) authorizeRequest(r *request) error {
 		_, hasVersion := r.query.Lookup("versionId")
 		action = getReadAction(hasVersion)
 	}
+	if r.bucket.IsVersioned() && r.operation.versionAction != 0 {
+		if _, hasVersion := r.query.Lookup("versionId"); hasVersion {
+			action, r.canReadTags = r.operation.versionAction, s.isAllowed(r.caller, r.bucket, policy.GetObjectVersionTagging, r.key)
+		}
+	}
 	if r.sessionPolicy != nil && action == policy.PutObject && r.setsTags() && !r.isAllowedBySession(r.bucketName, policy.PutObjectTagging, r.key) {
 		return s3err.AccessDenied.Errorf("the request sets tags, but the session policy does not allow s3:PutObjectTagging")
 	}
@@ -43,9 +48,12 @@ func (s *Server) authorizeRequest(r *request) error {
 		return nil
 	}
 	// A caller who may list a key learns that it does not exist, even without the permission to read it.
-	if r.operation.action == policy.GetObject && s.isAllowed(r.caller, r.bucket, policy.ListBucket, r.key) {
+	if r.operation.action == policy.GetObject && (action == policy.GetObject || !r.bucket.IsVersioned()) && s.isAllowed(r.caller, r.bucket, policy.ListBucket, r.key) {
+		headerOffset := r.MarkHeaders()
 		if _, err := s.readObject(r, object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true}); err != nil {
 			return err
+		} else if r.bucket.IsVersioned() {
+			r.TruncateHeaders(headerOffset) // The caller must not learn the version ID.
 		}
 	}
 	return errAccessDenied
@@ -107,6 +115,11 @@ func isAllowedByKey(accessKey *catalog.AccessKey, bucketName string, actions pol
 	}
 	if accessKey.ReadOnly {
 		actions &= policy.ReadActions
+	}
+	if accessKey.NoDelete {
+		actions &^= policy.DeleteObject | policy.VersionRemovingActions
+	} else if accessKey.NoDeleteVersions {
+		actions &^= policy.VersionRemovingActions
 	}
 	if len(accessKey.Buckets) == 0 {
 		return actions != 0

@@ -158,10 +158,6 @@ func (s *Server) getBucketLocation(r *request) error {
 	return r.sendDocument("LocationConstraint", region)
 }
 
-func (s *Server) getBucketVersioning(r *request) error {
-	return r.sendDocument("VersioningConfiguration", struct{}{})
-}
-
 func (s *Server) getObjectLockConfiguration(*request) error {
 	return s3err.ObjectLockConfigurationNotFoundError.Errorf("the bucket has no object lock configuration")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/lifecycle"
@@ -29,12 +30,26 @@ func (s *Server) putBucketLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
+	if configuration.HasVersionActions() {
+		if err := s.config.Store.GetClusterVersion().Require(format.Version4, "a rule for versions or delete markers"); err != nil {
+			return s3err.NotImplemented.Errorf("%v", err)
+		}
+	}
 	document, err := configuration.Encode()
 	if err != nil {
 		return err
 	}
 	r.AddHeader(transitionSizeHeader, defaultTransitionSize)
-	return s.updateBucket(r, http.StatusOK, func(bucket *catalog.Bucket) { bucket.Lifecycle = document })
+	return s.updateLifecycle(r, http.StatusOK, document)
+}
+
+// updateLifecycle waits for the other proxies if they apply the rules. Storage servers read the rules from the control plane.
+func (s *Server) updateLifecycle(r *request, status int, document string) error {
+	update := func(bucket *catalog.Bucket) { bucket.Lifecycle = document }
+	if r.bucket.IsVersioned() {
+		return s.updateBucketAccess(r, status, update)
+	}
+	return s.updateBucket(r, status, update)
 }
 
 func (s *Server) getBucketLifecycle(r *request) error {
@@ -46,7 +61,7 @@ func (s *Server) getBucketLifecycle(r *request) error {
 }
 
 func (s *Server) deleteBucketLifecycle(r *request) error {
-	return s.updateBucket(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Lifecycle = "" })
+	return s.updateLifecycle(r, http.StatusNoContent, "")
 }
 
 // addExpirationHeader requires the permission to read tags, because the rule can reveal them.

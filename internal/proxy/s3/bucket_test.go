@@ -77,10 +77,11 @@ func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	} {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", "/tiles/a", "new", header))
 	}
-	for _, target := range []string{"/tiles/a?retention", "/tiles/a?versionId=3", "/tiles/a?x-amz-storage-class=GLACIER", "/tiles?replication", "/tiles?versioning"} {
+	for _, target := range []string{"/tiles/a?retention", "/tiles/a?x-amz-storage-class=GLACIER", "/tiles?replication", "/tiles?versioning"} {
 		f.requireError(501, "NotImplemented", f.sendSigned("PUT", target, "new"))
 	}
 	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles/a", "", "x-amz-if-match-size: 1"))
+	f.requireError(400, "InvalidArgument", f.sendSigned("PUT", "/tiles/a?versionId=3", "new"))
 	f.requireError(501, "NotImplemented", f.sendSigned("DELETE", "/tiles?website", ""))
 	f.requireError(400, "InvalidArgument", f.sendSigned("PUT", "/tiles/a?partNumber=1", "new"))
 	f.requireError(405, "MethodNotAllowed", f.sendSigned("PATCH", "/tiles/a", "new"))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
+	"ecstore/internal/proxy/s3"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/storage/storagetest"
 )
@@ -28,4 +29,21 @@ func TestFullDisksRefuseOnlyPuts(t *testing.T) {
 	}
 	f.requireContent("tile", data)
 	f.requireStatus(http.StatusNoContent, f.sendSigned(http.MethodDelete, target, ""))
+}
+
+func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
+	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store, config.VersioningDelay = newProxy(cluster, time.Now), time.Nanosecond
+	})
+	f.requireStatus(http.StatusOK, f.sendVersioning("Enabled"))
+	older := f.changeKey("PUT", "tile", "1")
+	f.changeKey("PUT", "tile", "22")
+	for _, node := range cluster.Nodes {
+		node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30})
+		require.ErrorIs(t, node.GetStore().CheckWrites(), engine.ErrNoSpace)
+	}
+	f.requireError(http.StatusInsufficientStorage, "InsufficientStorage", f.sendSigned(http.MethodDelete, "/tiles/tile", ""))
+	f.changeKey("DELETE", "tile?versionId="+older, "")
+	require.Equal(t, "tile:2*", f.listVersions("", 10))
 }

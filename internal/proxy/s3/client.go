@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,12 +54,12 @@ func (r *request) IsCanceled() bool {
 }
 
 // checkAuthorization fails once the access key has been revoked or has expired, once the copy run of the request has
-// been superseded, and while either is unconfirmed. It does not block.
+// been superseded or the versioning of its bucket has changed, and while any of these is unconfirmed. It does not block.
 func (r *request) checkAuthorization() error {
 	if r.recheckAccessKey(canceledContext) != nil {
 		return convertCatalogError(errKeyUnconfirmed)
 	}
-	return r.copyRunGuard.Check()
+	return cmp.Or(r.checkVersioning(), r.copyRunGuard.Check())
 }
 
 // PollProbe implements object.Client. Once the probes have used up the start of the status line, a response with

@@ -36,25 +36,41 @@ func RunCollector(ctx context.Context, store object.Store, expiry *multipart.Exp
 	}
 }
 
-// CollectOrphans deletes the objects of deleted buckets, which writes have committed after the last listing
-// of DeleteBucket. No such write was acknowledged. Several processes may run it at the same time.
+// CollectOrphans deletes the objects of deleted buckets, which writes have committed after the last listing of DeleteBucket. No such
+// write was acknowledged. It also deletes their deletion records and their records of expiry. Several processes may run it at the same time.
 func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog) (deletedCount int, _ error) {
-	for request := (object.ListRequest{Delimiter: "/", Limit: maxPageSize, IncludesHidden: true}); ; {
+	for _, namespace := range []string{"", object.EntryNamespace, object.ExpiryKeyPrefix} {
+		count, err := collectNamespace(ctx, store, buckets, namespace)
+		deletedCount += count
+		if err != nil {
+			return deletedCount, err
+		}
+	}
+	return deletedCount, nil
+}
+
+// collectNamespace is CollectOrphans for the keys that consist of namespace and a key prefix of a bucket.
+func collectNamespace(ctx context.Context, store object.Store, buckets catalog.Catalog, namespace string) (deletedCount int, _ error) {
+	for request := (object.ListRequest{Prefix: namespace, Delimiter: "/", Limit: maxPageSize, IncludesHidden: true}); ; {
 		page, err := store.List(request)
 		if err != nil {
 			return deletedCount, err
 		}
 		for _, entry := range page.Entries {
-			name, _, isObject := catalog.ParseKey(entry.Key)
+			keyPrefix := entry.Key[len(namespace):]
+			name, _, isObject := catalog.ParseKey(keyPrefix)
 			if !isObject {
 				return deletedCount, nil // The hidden keys follow those of all buckets.
 			}
 			request.StartAfter = entry.Key
-			if bucket, err := buckets.GetBucket(ctx, name); err == nil && bucket.FormatKey("") == entry.Key {
+			if bucket, err := buckets.GetBucket(ctx, name); err == nil && bucket.FormatKey("") == keyPrefix {
 				continue
 			}
-			count, err := deleteOrphans(ctx, store, buckets, entry.Key)
-			deletedCount += count
+			// An emptied versioned bucket leaves a deletion record for each of its versions.
+			for count := maxPageSize; count == maxPageSize && ctx.Err() == nil; {
+				count, err = deleteOrphans(ctx, store, buckets, namespace, keyPrefix)
+				deletedCount += count
+			}
 			if err != nil {
 				return deletedCount, err
 			}
@@ -67,8 +83,8 @@ func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Cat
 
 // deleteOrphans deletes one page of keyPrefix. It deletes only the versions that it has listed before it read the
 // evidence, so a bucket that a later restore revives loses nothing.
-func deleteOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog, keyPrefix string) (deletedCount int, _ error) {
-	page, err := store.List(object.ListRequest{Prefix: keyPrefix, Limit: maxPageSize, IncludesHidden: true})
+func deleteOrphans(ctx context.Context, store object.Store, buckets catalog.Catalog, namespace, keyPrefix string) (deletedCount int, _ error) {
+	page, err := store.List(object.ListRequest{Prefix: namespace + keyPrefix, Limit: maxPageSize, IncludesHidden: true})
 	if err != nil {
 		return 0, err
 	}

@@ -17,11 +17,15 @@ import (
 	"ecstore/internal/s3api/checksum"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/versionapi"
 )
 
 // copySource is a source that the caller may read.
 type copySource struct {
-	storeKey      string
+	storeKey string
+	// versionID has the meaning that it has in a request.
+	versionID     *object.HistoryID
+	isVersioned   bool
 	preconditions conditions
 	// canList permits the caller to learn that the key does not exist.
 	canList bool
@@ -33,11 +37,6 @@ type copySource struct {
 func (s *Server) parseCopySource(r *request) (source copySource, err error) {
 	header := r.Headers.Get("x-amz-copy-source")
 	rawPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
-	if hasVersion {
-		if err := checkVersionID(versionID); err != nil {
-			return source, err
-		}
-	}
 	// Unlike in a request path, "+" stands for a space, as it does in AWS.
 	path, err := url.QueryUnescape(rawPath)
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
@@ -54,7 +53,14 @@ func (s *Server) parseCopySource(r *request) (source copySource, err error) {
 	if !isAllowed(getReadAction(hasVersion)) {
 		return source, errAccessDenied
 	}
-	source = copySource{storeKey: bucket.FormatKey(key), canList: isAllowed(policy.ListBucket), canReadTags: isAllowed(policy.GetObjectTagging)}
+	source = copySource{storeKey: bucket.FormatKey(key), canList: isAllowed(policy.ListBucket), canReadTags: isAllowed(policy.GetObjectTagging), isVersioned: bucket.IsVersioned()}
+	if hasVersion {
+		if source.versionID, err = parseVersionID(bucket, versionID); err != nil {
+			return source, err
+		} else if source.versionID != nil {
+			source.canReadTags = isAllowed(policy.GetObjectVersionTagging)
+		}
+	}
 	source.canReadTags = source.canReadTags && r.isAllowedBySession(r.bucketName, policy.PutObjectTagging, r.key)
 	for _, header := range r.Headers {
 		if name, found := strings.CutPrefix(header.Name, "x-amz-copy-source-"); found {
@@ -74,10 +80,10 @@ func (c *copySource) checkVersion(info *object.Info) (version, error) {
 }
 
 // readSource calls consume with the source's version and the bytes that rangeHeader selects.
-func (s *Server) readSource(source copySource, rangeHeader string, consume func(*object.Info, *version, *payload) error) error {
-	result, err := s.config.Store.Get(object.GetRequest{Key: source.storeKey, NeedsBody: source.preconditions.getBodyPredicate()})
-	if errors.Is(err, object.ErrNotFound) && !source.canList {
-		return errAccessDenied
+func (s *Server) readSource(r *request, source copySource, rangeHeader string, consume func(*object.Info, *version, *payload) error) error {
+	result, err := s.readVersion(object.GetRequest{Key: source.storeKey, NeedsBody: source.preconditions.getBodyPredicate()}, source.versionID)
+	if errors.Is(err, object.ErrNotFound) {
+		return source.convertAbsence(err)
 	} else if err != nil {
 		return err
 	}
@@ -89,6 +95,10 @@ func (s *Server) readSource(source copySource, rangeHeader string, consume func(
 	selected, err := parseCopyRange(rangeHeader, current.size)
 	if err != nil {
 		return err
+	}
+	// A repeated attempt has already started its heartbeats, and named the version of the first.
+	if source.isVersioned && r.heartbeat == nil {
+		r.AddHeader(copySourceVersionHeader, versionapi.FormatID(current.attributes.Envelope.HistoryID))
 	}
 	if result.Body == nil {
 		return consume(&result.Info, &current, &payload{source: bytes.NewReader(result.Bytes.GetBytes()[selected.offset:][:selected.length]), size: selected.length})
@@ -168,10 +178,20 @@ func (s *Server) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if source.storeKey == r.getStoreKey() && !mutation.IsDisabled("self-copy writes no version") {
+	if source.storeKey == r.getStoreKey() && r.bucket.IsVersioned() {
+		return s.copyToOwnHistory(r, source, options)
+	} else if source.storeKey == r.getStoreKey() && !mutation.IsDisabled("self-copy writes no version") {
 		return s.copyToSelf(r, source, options)
 	}
-	return s.readSource(source, "", func(info *object.Info, current *version, body *payload) error {
+	return s.copyBytes(r, source, options, nil)
+}
+
+// copyBytes writes a new version. observeSource, if not nil, gets the version that is copied before that.
+func (s *Server) copyBytes(r *request, source copySource, options copyOptions, observeSource func(*object.Info)) error {
+	return s.readSource(r, source, "", func(info *object.Info, current *version, body *payload) error {
+		if observeSource != nil {
+			observeSource(info)
+		}
 		if !options.replacesHeaders {
 			options.headers.Lines = current.headers.Lines
 		}
@@ -182,10 +202,13 @@ func (s *Server) copyObject(r *request) error {
 		}
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(cmp.Or(options.algorithm, current.attributes.Checksum.Algorithm))
-		stored, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags})
+		stored, err := s.storePayload(r, body, object.PutRequest{
+			Key: r.getStoreKey(), Headers: options.headers.Encode(), Tags: options.tags, Versioning: r.bucket.GetWriteVersioning(source.versionID != nil),
+		})
 		if err != nil {
 			return err
 		}
+		r.addVersionID(stored.GetEnvelope().HistoryID)
 		return r.sendCopyResult("CopyObjectResult", &stored)
 	})
 }
@@ -203,7 +226,7 @@ func (s *Server) uploadPartCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	return s.readSource(source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
+	return s.readSource(r, source, r.Headers.Get("x-amz-copy-source-range"), func(_ *object.Info, _ *version, body *payload) error {
 		r.startHeartbeat(s.config.HeartbeatInterval)
 		body.setAlgorithm(record.Algorithm)
 		stored, err := s.storePayload(r, body, upload.NewPartRequest(record, number, r.now))

@@ -64,10 +64,11 @@ func (s *Server) deleteMarkedBucket(ctx context.Context, bucket *catalog.Bucket)
 	return nil
 }
 
+// checkBucketEmpty lists only the heads, because every key with a noncurrent version has one.
 func (s *Server) checkBucketEmpty(bucket *catalog.Bucket) error {
-	page, err := s.config.Store.List(object.ListRequest{Prefix: bucket.FormatKey(""), Limit: 1})
+	page, err := s.config.Store.List(object.ListRequest{Prefix: bucket.FormatKey(""), Limit: 1, IncludesHidden: bucket.IsVersioned()})
 	if err == nil && (len(page.Entries) > 0 || page.Truncated) {
-		err = s3err.BucketNotEmpty.Errorf("bucket %q contains objects", bucket.Name)
+		err = s3err.BucketNotEmpty.Errorf("bucket %q contains objects, versions or delete markers", bucket.Name)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
-	"net/http"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +11,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/versionapi"
 )
 
 const (
@@ -23,17 +23,29 @@ func (s *Server) deleteObject(r *request) error {
 	if r.stampedWrite != nil {
 		return s.deleteStampedObject(r)
 	}
-	if err := s.deleteKey(r, r.key, r.condition); err != nil {
+	if r.bucket.IsVersioned() && r.Headers.Get(versionapi.DiscardHeader) != "" {
+		return s.discardCurrentVersion(r)
+	}
+	result, err := s.deleteKey(r, r.key, r.versionID, r.condition)
+	if err != nil {
 		return err
 	}
-	return r.sendStatus(http.StatusNoContent)
+	return r.sendDeletion(result)
 }
 
-func (s *Server) deleteKey(r *request, key string, condition *object.Condition) error {
-	if condition != nil {
-		return s.config.Store.DeleteIf(r.bucket.FormatKey(key), *condition, r)
+// deleteKey deletes the version with id, or the current object if id is nil.
+func (s *Server) deleteKey(r *request, key string, id *object.HistoryID, condition *object.Condition) (deletion, error) {
+	switch err := r.checkDeletionPermission(); {
+	case err != nil:
+		return deletion{}, err
+	case id != nil:
+		return s.deleteVersion(r, key, *id, condition)
+	case r.bucket.IsVersioned():
+		return s.writeDeleteMarker(r, key, condition)
+	case condition != nil:
+		return deletion{}, s.config.Store.DeleteIf(r.bucket.FormatKey(key), *condition, r)
 	}
-	return s.config.Store.Delete(r.bucket.FormatKey(key), r)
+	return deletion{}, s.config.Store.Delete(r.bucket.FormatKey(key), r)
 }
 
 type deleteDocument struct {
@@ -51,9 +63,11 @@ type deleteTarget struct {
 }
 
 type deleteResult struct {
-	Key           xmlText
-	VersionID     string `xml:"VersionId,omitempty"`
-	Code, Message string `xml:",omitempty"`
+	Key                   xmlText
+	VersionID             string `xml:"VersionId,omitempty"`
+	DeleteMarker          bool   `xml:",omitempty"`
+	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+	Code, Message         string `xml:",omitempty"`
 }
 
 func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
@@ -93,7 +107,7 @@ func (s *Server) deleteObjects(r *request) error {
 	} else {
 		r.PromiseStatusOK()
 	}
-	failures := make([]error, len(document.Object))
+	deletions, failures := make([]deletion, len(document.Object)), make([]error, len(document.Object))
 	var group errgroup.Group
 	group.SetLimit(maxDeleteConcurrency)
 	// Each further key would wait a whole deadline for the same probe, while the request holds its working memory.
@@ -103,7 +117,8 @@ func (s *Server) deleteObjects(r *request) error {
 			if isProbeUnanswered.Load() {
 				failures[index] = errProbeUnanswered
 			} else {
-				failures[index] = r.explainAbandonment(s.deleteTarget(r, target))
+				deletions[index], failures[index] = s.deleteTarget(r, target)
+				failures[index] = r.explainAbandonment(failures[index])
 				if errors.Is(failures[index], errProbeUnanswered) {
 					isProbeUnanswered.Store(true)
 				}
@@ -123,6 +138,9 @@ func (s *Server) deleteObjects(r *request) error {
 			result.Code, result.Message = failure.Code.Name, failure.Message
 			response.Error = append(response.Error, result)
 		} else if !document.Quiet {
+			if deletions[index].isDeleteMarker {
+				result.DeleteMarker, result.DeleteMarkerVersionID = true, versionapi.FormatID(deletions[index].id)
+			}
 			response.Deleted = append(response.Deleted, result)
 		}
 	}
@@ -135,24 +153,24 @@ func (s *Server) deleteObjects(r *request) error {
 	return err
 }
 
-func (s *Server) deleteTarget(r *request, target deleteTarget) error {
-	if err := validateKey(target.Key); err != nil {
-		return err
+func (s *Server) deleteTarget(r *request, target deleteTarget) (deletion, error) {
+	var id *object.HistoryID
+	action, err := policy.DeleteObject, validateKey(target.Key)
+	if err == nil && target.VersionID != "" {
+		id, err = parseVersionID(r.bucket, target.VersionID)
 	}
-	if target.VersionID != "" {
-		if err := checkVersionID(target.VersionID); err != nil {
-			return err
-		}
+	if id != nil {
+		action = policy.DeleteObjectVersion
 	}
-	if !s.isAllowed(r.caller, r.bucket, policy.DeleteObject, target.Key) {
-		return errAccessDenied
+	if err = cmp.Or(err, requirePermission(s.isAllowed(r.caller, r.bucket, action, target.Key))); err != nil {
+		return deletion{}, err
 	}
 	if len(target.ETag) == 0 {
-		return s.deleteKey(r, target.Key, nil)
+		return s.deleteKey(r, target.Key, id, nil)
 	}
 	condition, err := newETagCondition("ETag", target.ETag[0])
 	if err = cmp.Or(err, s.admitCondition(r, target.Key)); err != nil {
-		return err
+		return deletion{}, err
 	}
-	return s.deleteKey(r, target.Key, condition)
+	return s.deleteKey(r, target.Key, id, condition)
 }

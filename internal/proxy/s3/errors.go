@@ -35,6 +35,9 @@ func classifyError(err error) *s3err.Error {
 	if refusal, found := errors.AsType[*stamp.RefusedError](err); found {
 		return &s3err.Error{Code: s3err.StampRefused, Message: refusal.Stored.String()}
 	}
+	if errors.Is(err, object.ErrNotArchived) && errors.Is(err, object.ErrUnavailable) {
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: object.ErrNotArchived.Error() + "; retry with backoff, or delete that version by its ID if it is lost"}
+	}
 	if unsettled, found := errors.AsType[object.UnsettledError](err); found {
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: unsettled.Error() + "; retry with backoff, or write the key without a condition"}
 	}

@@ -27,8 +27,8 @@ func (s *Server) getObject(r *request) error {
 		Key: r.getStoreKey(), MetadataOnly: r.Method == "HEAD", NeedsBody: r.preconditions.getBodyPredicate(), SelectRange: r.getRangeSelector(),
 		BypassesCache: r.verifiesBody,
 	}
-	if s.getStarter == nil {
-		result, err := s.config.Store.Get(get)
+	if s.getStarter == nil || r.versionID != nil {
+		result, err := s.readVersion(get, r.versionID)
 		return s.answerGet(r, &result, err)
 	}
 	r.pendingGet = s.getStarter.NewGet(get, r.Exchange)
@@ -69,7 +69,9 @@ func (s *Server) answerGet(r *request, result *object.Object, err error) error {
 		return r.verifyRange(result, selected)
 	}
 	headerOffset := r.MarkHeaders()
-	s.addExpirationHeader(r, &current)
+	if r.versionID == nil {
+		s.addExpirationHeader(r, &current)
+	}
 	if err = r.sendObject(result, &current, selected); err != nil {
 		// An error document must not carry the object's validators, encoding or cache lifetime.
 		r.TruncateHeaders(headerOffset)
@@ -109,7 +111,7 @@ func (c conditions) getBodyPredicate() func(object.Info) bool {
 
 // readObject reads the object that r addresses.
 func (s *Server) readObject(r *request, get object.GetRequest) (object.Object, error) {
-	result, err := s.config.Store.Get(get)
+	result, err := s.readVersion(get, r.versionID)
 	return result, s.reportRead(r, &result, err)
 }
 
@@ -119,6 +121,9 @@ func (s *Server) reportRead(r *request, result *object.Object, err error) error 
 	// Only a caller who may list the key learns that it does not exist.
 	if errors.Is(err, object.ErrNotFound) && !s.isAllowed(r.caller, r.bucket, policy.ListBucket, r.key) {
 		return errAccessDenied
+	}
+	if r.bucket.IsVersioned() {
+		return r.describeRead(result, err)
 	}
 	return err
 }

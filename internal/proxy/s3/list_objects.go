@@ -130,6 +130,15 @@ type objectPage struct {
 	nextMarker string
 }
 
+// explainFailure names the key that has blocked a listing, if err has one.
+func (l *listing) explainFailure(err error) error {
+	if unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); isUnresolved && errors.Is(err, object.ErrUnavailable) {
+		key := object.GetPlacementKey(unresolved.Key)[len(l.bucketPrefix):]
+		return fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("key %q is unavailable; retry with backoff, or start the listing after it", key), err)
+	}
+	return err
+}
+
 // listPage fills the fields of each object that template leaves open.
 func (s *Server) listPage(r *request, l *listing, template objectElement) (page objectPage, err error) {
 	var stored object.ListPage
@@ -147,11 +156,8 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		if err == nil && hasMetadata {
 			isDeleted, err = s.readTags(stored.Entries)
 		}
-		if unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); isUnresolved && errors.Is(err, object.ErrUnavailable) {
-			key := unresolved.Key[len(l.bucketPrefix):]
-			return page, fmt.Errorf("%w: %w", s3err.ServiceUnavailable.Errorf("key %q is unavailable; retry with backoff, or start the listing after it", key), err)
-		} else if err != nil {
-			return page, err
+		if err != nil {
+			return page, l.explainFailure(err)
 		}
 	}
 	page.elements = l.newPageElements(stored.Truncated)
@@ -248,34 +254,4 @@ func decodeToken(token, defaultMarker string) (string, error) {
 		return "", s3err.InvalidArgument.Errorf("continuation-token %.64q is invalid", token)
 	}
 	return cmp.Or(string(marker), defaultMarker), nil
-}
-
-// listObjectVersions reports each object as its only version, "null".
-func (s *Server) listObjectVersions(r *request) error {
-	l, err := r.parseListing("key-marker", "max-keys")
-	if err != nil {
-		return err
-	}
-	versionMarker := r.query.Get("version-id-marker")
-	if versionMarker != "" && versionMarker != nullVersion {
-		return s3err.InvalidArgument.Errorf("version-id-marker %.64q is not %s", versionMarker, nullVersion)
-	}
-	page, err := s.listPage(r, &l, objectElement{VersionID: nullVersion, IsLatest: true, Owner: owner})
-	if err != nil {
-		return err
-	}
-	nextVersionMarker := ""
-	if page.elements.IsTruncated {
-		nextVersionMarker = nullVersion
-	}
-	return r.sendDocument("ListVersionsResult", struct {
-		Name                string
-		KeyMarker           xmlText
-		VersionIDMarker     string `xml:"VersionIdMarker"`
-		NextKeyMarker       *xmlText
-		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
-		MaxKeys             int
-		pageElements
-		Version []objectElement
-	}{r.bucketName, l.encodeKey(l.marker), versionMarker, l.encodeOptionalKey(page.nextMarker), nextVersionMarker, l.limit, page.elements, page.objects})
 }

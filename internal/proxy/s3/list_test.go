@@ -149,7 +149,7 @@ func TestDeleteObjects(t *testing.T) {
 	requireCode(t, "MalformedXML", err)
 	const document = "<Delete><Quiet>true</Quiet><Object><Key>kept</Key>%s</Object></Delete>"
 	f.requireError(501, "NotImplemented", f.sendSigned("POST", "/tiles?delete", fmt.Sprintf(document, "<Size>1</Size>")))
-	f.requireError(200, "NotImplemented", f.sendSigned("POST", "/tiles?delete", fmt.Sprintf(document, "<VersionId>7</VersionId>")))
+	f.requireError(200, "InvalidArgument", f.sendSigned("POST", "/tiles?delete", fmt.Sprintf(document, "<VersionId>7</VersionId>")))
 	require.Equal(t, 1, f.store.CountKeys())
 	require.NotContains(t, f.sendSigned("POST", "/tiles?delete", fmt.Sprintf(document, "<VersionId>null</VersionId>")).body, "kept")
 	require.Zero(t, f.store.CountKeys())

@@ -137,6 +137,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err := s.retainBucket(r.bucket); err != nil {
 		return err
 	}
+	completion.Versioning = r.bucket.GetWriteVersioning(false)
 	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
 	if err == nil {
@@ -145,6 +146,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.addVersionID(attributes.Envelope.HistoryID)
 	scheme := "http://"
 	if s.config.TLS != nil {
 		scheme = "https://"

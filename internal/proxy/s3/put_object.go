@@ -30,10 +30,11 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true, Versioning: r.bucket.GetWriteVersioning(false)})
 	if err != nil {
 		return err
 	}
+	r.addVersionID(info.GetEnvelope().HistoryID)
 	if r.bucket.Lifecycle != "" {
 		headers.LastModified = metadata.GetDate(info.Headers)
 		decodedTags, _ := metadata.DecodeTags(tags) // extractRegisters has encoded them.

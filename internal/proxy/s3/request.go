@@ -55,6 +55,8 @@ type request struct {
 	canReadTags bool
 	// hasWaitedForFIN says that waitForLateFIN has waited after the last input of the request.
 	hasWaitedForFIN bool
+	// versionID is nil unless the request addresses one version of a key in a versioned bucket.
+	versionID *object.HistoryID
 	// condition is nil unless the request is a conditional write.
 	condition *object.Condition
 	// stampedWrite is nil unless the request is a write with a stamp.

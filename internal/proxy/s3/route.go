@@ -34,6 +34,8 @@ type operation struct {
 	handle func(*Server, *request) error
 	// action is the permission that the operation requires. Of several, one suffices.
 	action policy.Action
+	// versionAction replaces action in a request with a versionId in a versioned bucket. It is 0 if the operation accepts none.
+	versionAction policy.Action
 	// conditions has the preconditions of a write.
 	conditions conditionHeaders
 	// acceptsBodyTags says that the body may start with the tags of a new object.
@@ -51,24 +53,25 @@ var (
 	preflightOperation = &operation{name: "Preflight", handle: (*Server).answerPreflight}
 
 	createBucketRoute   = route{bucketLevel, "PUT", ""}
+	deleteObjectsRoute  = route{bucketLevel, "POST", "delete"}
 	completeUploadRoute = route{objectLevel, "POST", "uploadId"}
 )
 
 // operations is searched in order, so the most frequent ones come first.
 var operations = []*operation{
-	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, isFrequent: true},
+	{name: "GetObject", route: route{objectLevel, "GET", ""}, handle: (*Server).getObject, action: policy.GetObject, versionAction: policy.GetObjectVersion, isFrequent: true},
 	{name: "PutObject", route: route{objectLevel, "PUT", ""}, handle: (*Server).putObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch, acceptsBodyTags: true, isFrequent: true, acceptsStamp: true},
-	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObjectTagging, isFrequent: true, acceptsStamp: true},
-	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject},
-	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, conditions: acceptsIfMatch, acceptsStamp: true},
+	{name: "PutObjectTagging", route: route{objectLevel, "PUT", "tagging"}, handle: (*Server).putObjectTagging, action: policy.PutObjectTagging, versionAction: policy.PutObjectVersionTagging, isFrequent: true, acceptsStamp: true},
+	{name: "HeadObject", route: route{objectLevel, "HEAD", ""}, handle: (*Server).getObject, action: policy.GetObject, versionAction: policy.GetObjectVersion},
+	{name: "DeleteObject", route: route{objectLevel, "DELETE", ""}, handle: (*Server).deleteObject, action: policy.DeleteObject, versionAction: policy.DeleteObjectVersion, conditions: acceptsIfMatch, acceptsStamp: true},
 	{name: "GetStampedObject", route: route{objectLevel, "GET", stamp.ReadSubresource}, handle: (*Server).getStampedObject, action: policy.GetObject},
 	{name: "HeadStampedObject", route: route{objectLevel, "HEAD", stamp.ReadSubresource}, handle: (*Server).getStampedObject, action: policy.GetObject},
-	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging},
-	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging, action: policy.DeleteObjectTagging},
+	{name: "GetObjectTagging", route: route{objectLevel, "GET", "tagging"}, handle: (*Server).getObjectTagging, action: policy.GetObjectTagging, versionAction: policy.GetObjectVersionTagging},
+	{name: "DeleteObjectTagging", route: route{objectLevel, "DELETE", "tagging"}, handle: (*Server).deleteObjectTagging, action: policy.DeleteObjectTagging, versionAction: policy.DeleteObjectVersionTagging},
 	{name: "CopyObject", route: route{objectLevel, "PUT", "+copy"}, handle: (*Server).copyObject, action: policy.PutObject, conditions: acceptsIfMatch | acceptsIfNoneMatch},
-	{name: "GetObjectAttributes", route: route{objectLevel, "GET", "attributes"}, handle: (*Server).getObjectAttributes, action: policy.GetObject},
-	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL, action: policy.GetObjectACL},
-	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL, action: policy.PutObjectACL},
+	{name: "GetObjectAttributes", route: route{objectLevel, "GET", "attributes"}, handle: (*Server).getObjectAttributes, action: policy.GetObject, versionAction: policy.GetObjectVersion},
+	{name: "GetObjectAcl", route: route{objectLevel, "GET", "acl"}, handle: (*Server).getObjectACL, action: policy.GetObjectACL, versionAction: policy.GetObjectVersionACL},
+	{name: "PutObjectAcl", route: route{objectLevel, "PUT", "acl"}, handle: (*Server).putObjectACL, action: policy.PutObjectACL, versionAction: policy.PutObjectVersionACL},
 
 	{name: "CreateMultipartUpload", route: route{objectLevel, "POST", "uploads"}, handle: (*Server).createMultipartUpload, action: policy.PutObject, acceptsBodyTags: true},
 	{name: "UploadPart", route: route{objectLevel, "PUT", "uploadId"}, handle: (*Server).uploadPart, action: policy.PutObject},
@@ -81,7 +84,7 @@ var operations = []*operation{
 	{name: "ListObjects", route: route{bucketLevel, "GET", ""}, handle: (*Server).listObjects, action: policy.ListBucket},
 	{name: "ListObjectsV2", route: route{bucketLevel, "GET", "list-type"}, handle: (*Server).listObjectsV2, action: policy.ListBucket},
 	{name: "ListObjectVersions", route: route{bucketLevel, "GET", "versions"}, handle: (*Server).listObjectVersions, action: policy.ListVersions},
-	{name: "DeleteObjects", route: route{bucketLevel, "POST", "delete"}, handle: (*Server).deleteObjects, action: policy.SubmitDeletions},
+	{name: "DeleteObjects", route: deleteObjectsRoute, handle: (*Server).deleteObjects, action: policy.SubmitDeletions},
 	{name: "StartCopyRun", route: route{bucketLevel, "POST", copyRunName}, handle: (*Server).startCopyRun, action: policy.UseCopyRun},
 	{name: "GetCopyRun", route: route{bucketLevel, "GET", copyRunName}, handle: (*Server).getCopyRun, action: policy.UseCopyRun},
 
@@ -91,6 +94,7 @@ var operations = []*operation{
 	{name: "DeleteBucket", route: route{bucketLevel, "DELETE", ""}, handle: (*Server).deleteBucket, action: policy.DeleteBucket},
 	{name: "GetBucketLocation", route: route{bucketLevel, "GET", "location"}, handle: (*Server).getBucketLocation, action: policy.GetBucketLocation},
 	{name: "GetBucketVersioning", route: route{bucketLevel, "GET", "versioning"}, handle: (*Server).getBucketVersioning, action: policy.GetBucketVersioning},
+	{name: "PutBucketVersioning", route: route{bucketLevel, "PUT", "versioning"}, handle: (*Server).putBucketVersioning, action: policy.PutBucketVersioning},
 	{name: "GetObjectLockConfiguration", route: route{bucketLevel, "GET", "object-lock"}, handle: (*Server).getObjectLockConfiguration, action: policy.GetObjectLockConfiguration},
 	{name: "GetBucketPolicy", route: route{bucketLevel, "GET", "policy"}, handle: (*Server).getBucketPolicy, action: policy.GetBucketPolicy},
 	{name: "PutBucketPolicy", route: route{bucketLevel, "PUT", "policy"}, handle: (*Server).putBucketPolicy, action: policy.PutBucketPolicy},

@@ -18,8 +18,8 @@ const maxSelfCopyAttemptCount = 8
 // copyToSelf changes the metadata of one version. It never writes a new one, which could undo a
 // concurrent change.
 func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) error {
-	if !options.replacesHeaders && options.algorithm == checksum.None && r.Headers.Get(storageClassHeader) == "" {
-		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE, x-amz-checksum-algorithm or x-amz-storage-class")
+	if err := r.checkSelfCopy(&options); err != nil {
+		return err
 	}
 	for range maxSelfCopyAttemptCount {
 		if err := s.updateSource(r, source, options); !errors.Is(err, object.ErrSuperseded) {
@@ -29,12 +29,20 @@ func (s *Server) copyToSelf(r *request, source copySource, options copyOptions) 
 	return s3err.ServiceUnavailable.Errorf("the object was replaced during each of %d attempts to compute its checksum; retry with backoff", maxSelfCopyAttemptCount)
 }
 
+// checkSelfCopy refuses a copy of the current version to its own key that would change nothing.
+func (r *request) checkSelfCopy(options *copyOptions) error {
+	if !options.replacesHeaders && options.algorithm == checksum.None && r.Headers.Get(storageClassHeader) == "" {
+		return s3err.InvalidRequest.Errorf("a copy of an object to itself requires x-amz-metadata-directive: REPLACE, x-amz-checksum-algorithm or x-amz-storage-class")
+	}
+	return nil
+}
+
 // updateSource is one attempt of copyToSelf. It fails with object.ErrSuperseded if it has hashed a replaced version.
 func (s *Server) updateSource(r *request, source copySource, options copyOptions) error {
 	var hashed object.Info
 	var computed checksum.Value
 	if options.algorithm != checksum.None {
-		if err := s.readSource(source, "", func(info *object.Info, _ *version, body *payload) (err error) {
+		if err := s.readSource(r, source, "", func(info *object.Info, _ *version, body *payload) (err error) {
 			r.startHeartbeat(s.config.HeartbeatInterval)
 			hashed = *info
 			computed, err = computeChecksum(body, options.algorithm, info.Checksum)

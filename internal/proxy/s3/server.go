@@ -25,6 +25,7 @@ import (
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
@@ -70,6 +71,8 @@ type Config struct {
 	TrustedBalancers []netip.Prefix
 	// Registerer, if not nil, receives the metrics.
 	Registerer prometheus.Registerer
+	// VersioningDelay is how long the first PutBucketVersioning of a bucket waits for its unversioned changes. It defaults to two deadlines.
+	VersioningDelay time.Duration
 	// Now defaults to time.Now.
 	Now func() time.Time
 	// IdleTimeout closes a connection without requests. It defaults to 2 minutes.
@@ -105,6 +108,7 @@ func NewServer(config Config) *Server {
 	config.Region = cmp.Or(config.Region, DefaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, 10*time.Second)
+	config.VersioningDelay = cmp.Or(config.VersioningDelay, 2*protocol.DefaultTiming.GetDeadlineWait())
 	if config.Now == nil {
 		config.Now = time.Now
 	}

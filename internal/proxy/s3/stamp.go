@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -137,7 +136,7 @@ func (r *request) getWriteClient() object.Client {
 func (s *Server) mergeStampedTags(r *request, tags string) error {
 	write := r.stampedWrite
 	err := s.config.Store.MergeTags(object.TagMergeRequest{
-		Key: r.getStoreKey(), Client: r.getWriteClient(), Tags: tags, Timestamp: write.Tags,
+		Key: r.getStoreKey(), Client: r.getWriteClient(), Tags: tags, Timestamp: write.Tags, IsVersioned: r.bucket.IsVersioned(),
 		Check: func(current object.Info) error { return write.CheckTagMerge(current.GetEnvelope()) },
 	})
 	if errors.Is(err, object.ErrNotFound) {
@@ -149,17 +148,17 @@ func (s *Server) mergeStampedTags(r *request, tags string) error {
 }
 
 func (s *Server) deleteStampedObject(r *request) error {
-	if err := s.extendMarkerExpiry(r); err != nil {
+	err := r.checkDeletionPermission()
+	if err == nil && !r.bucket.IsVersioned() {
+		err = s.extendMarkerExpiry(r)
+	}
+	if err != nil {
 		return err
 	}
-	attributes, headers := r.getEnvelope().Wrap(""), metadata.Headers{LastModified: r.now}
-	_, err := s.config.Store.Put(object.PutRequest{
-		Key: r.getStoreKey(), Client: r.getWriteClient(), Condition: r.condition, Body: strings.NewReader(""),
-		Headers: headers.Encode(), DateHeaders: metadata.DateHeaders, Finish: func(uint64) (string, error) { return attributes, nil },
-	})
+	_, err = s.writeDeleteMarker(r, r.key, r.condition)
 	if errors.Is(err, object.ErrNoSpace) {
 		// Full disks refuse the marker, as they refuse the delayed writes that it would stop. Only a deletion frees them.
-		err = s.deleteKey(r, r.key, r.condition)
+		_, err = s.deleteKey(r, r.key, nil, r.condition)
 	}
 	if err != nil {
 		return err

@@ -24,14 +24,14 @@ func (s *Server) putObjectTagging(r *request) error {
 	if r.stampedWrite != nil {
 		return s.mergeStampedTags(r, tags)
 	}
-	if err := s.config.Store.UpdateTags(r.getStoreKey(), tags, r); err != nil {
+	if err := s.updateTags(r, tags); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusOK)
 }
 
 func (s *Server) deleteObjectTagging(r *request) error {
-	if err := s.config.Store.UpdateTags(r.getStoreKey(), "", r); err != nil {
+	if err := s.updateTags(r, ""); err != nil {
 		return err
 	}
 	return r.sendStatus(http.StatusNoContent)

@@ -15,8 +15,6 @@ const (
 	ownerID = "ecstore"
 	// storageClass is the class of every object.
 	storageClass = "STANDARD"
-	// nullVersion is the version ID of every object.
-	nullVersion = "null"
 )
 
 // acceptedStorageClasses differ from storageClass only in their price, or in promising less.
@@ -38,20 +36,13 @@ func (r *request) rejectUnsupported() error {
 	}
 	for _, parameter := range r.query {
 		if parameter.Name == "versionId" {
-			if err := checkVersionID(parameter.Value); err != nil {
+			if err := r.selectVersion(parameter.Value); err != nil {
 				return err
 			}
 		}
 	}
 	if _, found := r.query.Lookup("partNumber"); found && r.isWrite() && !strings.HasPrefix(r.operation.route.selector, "uploadId") {
 		return s3err.InvalidArgument.Errorf("partNumber requires uploadId")
-	}
-	return nil
-}
-
-func checkVersionID(versionID string) error {
-	if versionID != nullVersion {
-		return s3err.NotImplemented.Errorf("versionId %.64q is not supported: buckets are unversioned", versionID)
 	}
 	return nil
 }

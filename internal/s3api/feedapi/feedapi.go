@@ -41,7 +41,12 @@ const (
 	TypeDeleted  EventType = "ObjectRemoved:Delete"
 	TypeTagged   EventType = "ObjectTagging:Put"
 	TypeUntagged EventType = "ObjectTagging:Delete"
+	// TypeDeleteMarker says that the current version of a key in a versioned bucket is a delete marker.
+	TypeDeleteMarker EventType = "ObjectRemoved:DeleteMarkerCreated"
 )
+
+// IsRemoval reports whether the key of such an event has no current object.
+func (t EventType) IsRemoval() bool { return t == TypeDeleted || t == TypeDeleteMarker }
 
 // Event is a state that a key has had.
 type Event struct {
@@ -49,9 +54,11 @@ type Event struct {
 	Type EventType `json:"type"`
 	// Time is that of the latest change in the state, by the servers' clocks.
 	Time time.Time `json:"time"`
-	// Size and ETag, which has no quotes, are absent for TypeDeleted.
+	// Size and ETag, which has no quotes, are absent for a removal.
 	Size *int64 `json:"size,omitempty"`
 	ETag string `json:"etag,omitempty"`
+	// VersionID is absent for TypeDeleted, and for an object from before its bucket was versioned.
+	VersionID string `json:"version_id,omitempty"`
 	// Sequencer has a fixed length, and orders the states of one key as a string. Its first VersionDigits identify the version.
 	Sequencer string `json:"sequencer"`
 	// Rule is the ID of the notification rule that has selected the event, if the request names a target.

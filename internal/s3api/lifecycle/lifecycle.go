@@ -1,5 +1,5 @@
 // Package lifecycle parses and evaluates the lifecycle configuration of a bucket, without I/O or a clock.
-// Storage servers expire objects by it, and proxies abort multipart uploads.
+// Storage servers expire objects by it, and proxies expire versions and abort multipart uploads.
 package lifecycle
 
 import (
@@ -24,6 +24,7 @@ type Rule struct {
 	Filter                         *Filter
 	Status                         string
 	Expiration                     *Expiration
+	NoncurrentVersionExpiration    *NoncurrentExpiration
 	AbortIncompleteMultipartUpload *AbortUpload
 
 	// predicates are those of Prefix or Filter, and tagPairs their tags in the form of metadata.Tags.Query.
@@ -46,8 +47,9 @@ type Predicates struct {
 
 // Expiration has one of its fields.
 type Expiration struct {
-	Date *time.Time
-	Days *int64
+	Date                      *time.Time
+	Days                      *int64
+	ExpiredObjectDeleteMarker bool `xml:",omitempty"`
 }
 
 // AbortUpload is the action AbortIncompleteMultipartUpload.
@@ -60,7 +62,9 @@ type Object struct {
 	Size int64
 	// TagQuery is the value of metadata.Tags.Query.
 	TagQuery string
-	Written  time.Time
+	// HasUnknownTags makes the object match every filter by tags.
+	HasUnknownTags bool
+	Written        time.Time
 }
 
 const (
@@ -71,7 +75,7 @@ const (
 // FindExpiration returns the earliest time at which a rule expires object, and that rule, or nil.
 func (c *Configuration) FindExpiration(object *Object) (expiry time.Time, found *Rule) {
 	for index := range c.Rules {
-		if rule := &c.Rules[index]; rule.Expiration != nil && rule.matchesKey(object.Key) && rule.matchesContent(object) {
+		if rule := &c.Rules[index]; rule.expiresObjects() && rule.matchesKey(object.Key) && rule.matchesContent(object) {
 			if candidate := rule.Expiration.getTime(object.Written); found == nil || candidate.Before(expiry) {
 				expiry, found = candidate, rule
 			}
@@ -101,12 +105,15 @@ func (c *Configuration) FindAbortTime(key string, initiated time.Time) (abortTim
 // ListExpiringPrefixes returns, in order, the fewest prefixes that cover all keys which can be expired at the time now.
 func (c *Configuration) ListExpiringPrefixes(now time.Time) (prefixes []string) {
 	for index := range c.Rules {
-		if rule := &c.Rules[index]; rule.Status == statusEnabled && rule.Expiration != nil && (rule.Expiration.Date == nil || !now.Before(*rule.Expiration.Date)) {
+		if rule := &c.Rules[index]; rule.Status == statusEnabled && rule.expiresObjects() && (rule.Expiration.Date == nil || !now.Before(*rule.Expiration.Date)) {
 			prefixes = append(prefixes, rule.predicates.getPrefix())
 		}
 	}
+	return findCoveringPrefixes(prefixes)
+}
+
+func findCoveringPrefixes(prefixes []string) (covering []string) {
 	slices.Sort(prefixes)
-	var covering []string
 	for _, prefix := range prefixes {
 		if len(covering) == 0 || !strings.HasPrefix(prefix, covering[len(covering)-1]) {
 			covering = append(covering, prefix)
@@ -120,6 +127,10 @@ func (p *Predicates) getPrefix() string {
 		return ""
 	}
 	return *p.Prefix
+}
+
+func (r *Rule) expiresObjects() bool {
+	return r.Expiration != nil && !r.Expiration.ExpiredObjectDeleteMarker
 }
 
 func (r *Rule) matchesKey(key string) bool {
@@ -136,7 +147,7 @@ func (r *Rule) matchesContent(object *Object) bool {
 			matchCount++
 		}
 	}
-	return matchCount == len(r.tagPairs)
+	return matchCount == len(r.tagPairs) || object.HasUnknownTags
 }
 
 func (e *Expiration) getTime(written time.Time) time.Time {

@@ -34,6 +34,7 @@ func formatExpirationRule(fields string) string {
 }
 
 var validRules = []string{
+	formatNoncurrentRule("<NoncurrentDays>1</NoncurrentDays><NewerNoncurrentVersions>100</NewerNoncurrentVersions>"), formatExpirationRule(expiredMarker),
 	formatFilterRule(""),
 	formatFilterRule("\n <Prefix></Prefix>\n"),
 	formatFilterRule("<Prefix> a&amp;b&#13;/</Prefix>"),
@@ -47,6 +48,7 @@ var validRules = []string{
 
 var invalidRules = map[s3err.Code][]string{
 	s3err.MalformedXML: {
+		formatNoncurrentRule(""), formatNoncurrentRule("<Days>1</Days>"),
 		"", enabled + threeDays, "<Prefix/>" + formatFilterRule(""), "<Filter/>" + threeDays, "<Filter/><Status>enabled</Status>" + threeDays,
 		formatFilterRule("logs/"), formatFilterRule("<prefix>logs/</prefix>"), formatFilterRule("<Prefix><Value>logs/</Value></Prefix>"),
 		formatFilterRule("<Prefix>a</Prefix>" + staleTag), formatFilterRule(staleTag + staleTag), formatFilterRule("<And/>"),
@@ -58,12 +60,14 @@ var invalidRules = map[s3err.Code][]string{
 		formatExpirationRule("<Days>1</Days><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>"),
 	},
 	s3err.InvalidArgument: {
+		formatNoncurrentRule("<NoncurrentDays>0</NoncurrentDays>"), formatNoncurrentRule("<NewerNoncurrentVersions>101</NewerNoncurrentVersions>"),
 		formatExpirationRule("<Days>0</Days>"), formatExpirationRule("<Date>2020-01-01T01:00:00Z</Date>"),
 		"<ID>" + strings.Repeat("x", maxIDLength+1) + "</ID>" + formatFilterRule(""), formatActionRule(strings.Replace(abortRule, "2", "0", 1)),
 		formatFilterRule("<ObjectSizeGreaterThan>-1</ObjectSizeGreaterThan>"),
 		"<ID>a</ID>" + formatFilterRule("") + "</Rule><Rule><ID>a</ID>" + formatFilterRule(""),
 	},
 	s3err.InvalidRequest: {
+		strings.Replace(formatFilterRule(staleTag), threeDays, "<Expiration>"+expiredMarker+"</Expiration>", 1),
 		formatActionRule(""), formatFilterRule(staleTag) + abortRule, formatFilterRule("<ObjectSizeLessThan>5</ObjectSizeLessThan>") + abortRule,
 		formatFilterRule("<And>" + staleTag + staleTag + "</And>"), formatFilterRule("<Prefix>" + strings.Repeat("x", maxPrefixLength+1) + "</Prefix>"),
 		formatFilterRule("<And><ObjectSizeGreaterThan>5</ObjectSizeGreaterThan><ObjectSizeLessThan>5</ObjectSizeLessThan></And>"),
@@ -71,9 +75,14 @@ var invalidRules = map[s3err.Code][]string{
 	s3err.InvalidTag: {formatFilterRule("<Tag/>")},
 	s3err.NotImplemented: {
 		formatActionRule(threeDays + "<Transition><Days>1</Days><StorageClass>GLACIER</StorageClass></Transition>"),
-		formatActionRule("<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"),
-		formatActionRule("<NoncurrentVersionTransition/>"), formatExpirationRule("<ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>"),
+		formatActionRule("<NoncurrentVersionTransition/>"),
 	},
+}
+
+const expiredMarker = "<ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>"
+
+func formatNoncurrentRule(limits string) string {
+	return formatActionRule("<NoncurrentVersionExpiration>" + limits + "</NoncurrentVersionExpiration>")
 }
 
 func parseRules(t testing.TB, rules ...string) *Configuration {

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	unsupportedActions = []string{"Transition", "NoncurrentVersionTransition", "NoncurrentVersionExpiration"}
+	unsupportedActions = []string{"Transition", "NoncurrentVersionTransition"}
 	predicateNames     = []string{"Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"}
 )
 
@@ -66,7 +66,7 @@ func (c *Configuration) Encode() (string, error) {
 }
 
 func (p *parser) parseRule(e *element) Rule {
-	p.checkChildren(e, append([]string{"ID", "Prefix", "Filter", "Status", "Expiration", "AbortIncompleteMultipartUpload"}, unsupportedActions...)...)
+	p.checkChildren(e, append([]string{"ID", "Prefix", "Filter", "Status", "Expiration", "NoncurrentVersionExpiration", "AbortIncompleteMultipartUpload"}, unsupportedActions...)...)
 	rule := Rule{ID: p.getText(e, "ID"), Prefix: p.findText(e, "Prefix"), Status: p.getText(e, "Status")}
 	if length := utf8.RuneCountInString(rule.ID); length > maxIDLength {
 		p.fail(s3err.InvalidArgument, "ID has %d characters, and the limit is %d", length, maxIDLength)
@@ -146,15 +146,21 @@ func (p *parser) parsePredicates(e *element) Predicates {
 func (p *parser) parseActions(e *element, rule *Rule) {
 	for _, child := range e.Children {
 		if name := child.XMLName.Local; slices.Contains(unsupportedActions, name) {
-			p.fail(s3err.NotImplemented, "the action %s is not supported: buckets are unversioned and have one storage class", name)
+			p.fail(s3err.NotImplemented, "the action %s is not supported: buckets have one storage class", name)
 		}
 	}
 	if expiration := p.findChild(e, "Expiration"); expiration != nil {
 		rule.Expiration = p.parseExpiration(expiration)
 	}
+	if noncurrent := p.findChild(e, "NoncurrentVersionExpiration"); noncurrent != nil {
+		rule.NoncurrentVersionExpiration = p.parseNoncurrentExpiration(noncurrent)
+	}
+	if rule.Expiration != nil && rule.Expiration.ExpiredObjectDeleteMarker && len(rule.predicates.Tags) > 0 {
+		p.fail(s3err.InvalidRequest, "ExpiredObjectDeleteMarker cannot have a filter by tag")
+	}
 	abort := p.findChild(e, "AbortIncompleteMultipartUpload")
 	if abort == nil {
-		if rule.Expiration == nil {
+		if rule.Expiration == nil && rule.NoncurrentVersionExpiration == nil {
 			p.fail(s3err.InvalidRequest, "a Rule requires at least one action")
 		}
 		return
@@ -188,7 +194,7 @@ func (p *parser) parseExpiration(e *element) *Expiration {
 		if isRequested, err := strconv.ParseBool(strings.TrimSpace(*text)); err != nil || isRequested && len(e.Children) > 1 {
 			p.fail(s3err.MalformedXML, "ExpiredObjectDeleteMarker is %.64q; it must be false, or true without Days and Date", *text)
 		} else if isRequested {
-			p.fail(s3err.NotImplemented, "ExpiredObjectDeleteMarker is not supported: buckets are unversioned")
+			return &Expiration{ExpiredObjectDeleteMarker: true}
 		}
 	}
 	if (expiration.Date == nil) == (expiration.Days == nil) {

@@ -22,7 +22,7 @@ const (
 	eventPrefix = "s3:"
 )
 
-var eventTypes = []feedapi.EventType{feedapi.TypeCreated, feedapi.TypeDeleted, feedapi.TypeTagged, feedapi.TypeUntagged}
+var eventTypes = []feedapi.EventType{feedapi.TypeCreated, feedapi.TypeDeleted, feedapi.TypeDeleteMarker, feedapi.TypeTagged, feedapi.TypeUntagged}
 
 // Configuration is a NotificationConfiguration. The zero value has no rule.
 type Configuration struct {

@@ -30,6 +30,7 @@ type Record struct {
 			Key       string `json:"key"`
 			Size      *int64 `json:"size,omitempty"`
 			ETag      string `json:"eTag,omitempty"`
+			VersionID string `json:"versionId,omitempty"`
 			Sequencer string `json:"sequencer"`
 		} `json:"object"`
 	} `json:"s3"`
@@ -45,7 +46,7 @@ func NewRecord(region, bucketName string, event *feedapi.Event) Record {
 	record.S3.Bucket.Name, record.S3.Bucket.ARN = bucketName, "arn:aws:s3:::"+bucketName
 	object := &record.S3.Object
 	object.Key = strings.ReplaceAll(url.QueryEscape(event.Key), "%2F", "/")
-	object.Size, object.ETag, object.Sequencer = event.Size, event.ETag, event.Sequencer
+	object.Size, object.ETag, object.VersionID, object.Sequencer = event.Size, event.ETag, event.VersionID, event.Sequencer
 	return record
 }
 

@@ -69,6 +69,7 @@ var (
 	NoSuchLifecycleConfiguration         = Code{"NoSuchLifecycleConfiguration", 404}
 	NoSuchTagSet                         = Code{"NoSuchTagSet", 404}
 	NoSuchUpload                         = Code{"NoSuchUpload", 404}
+	NoSuchVersion                        = Code{"NoSuchVersion", 404}
 	NotImplemented                       = Code{"NotImplemented", 501}
 	ObjectLockConfigurationNotFoundError = Code{"ObjectLockConfigurationNotFoundError", 404}
 	PreconditionFailed                   = Code{"PreconditionFailed", 412}

@@ -51,6 +51,8 @@ func (s *Service) readRules(ctx context.Context, scan *bucketScan) error {
 	switch {
 	case errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && bucket.Lifecycle == "" && !now.Before(bucket.StampedMarkersUntil):
 		return errNoRules
+	case err == nil && bucket.IsVersioned():
+		return errNoRules // Its expiry has to copy bytes, so the proxies run it.
 	case err != nil:
 		return fmt.Errorf("read the rules: %w", err)
 	case clockError != nil:

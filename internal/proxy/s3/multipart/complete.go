@@ -45,6 +45,8 @@ type Completion struct {
 	Condition *object.Condition
 	// Envelope is that of the object.
 	Envelope object.Envelope
+	// Versioning has the meaning that it has in object.ComposeRequest.
+	Versioning *object.Versioning
 }
 
 // Complete joins the parts into the object and ends the upload. A repeated request never undoes a
@@ -165,7 +167,9 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	for _, part := range parts {
 		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Size: part.Size, Checksum: part.crc64NVME})
 	}
-	return attributes, store.Compose(request)
+	request.Versioning, request.ReportID = completion.Versioning, func(id object.HistoryID) { attributes.Envelope.HistoryID = id }
+	err = store.Compose(request)
+	return attributes, err
 }
 
 // getParts reads each part's metadata, which involves only the object's own servers.

@@ -22,6 +22,13 @@ const (
 	PutObjectACL
 	AbortUpload
 	DeleteObject
+	// These take the roles of the actions without "Version" in a request with a versionId in a versioned bucket.
+	GetObjectVersionTagging
+	GetObjectVersionACL
+	PutObjectVersionTagging
+	DeleteObjectVersionTagging
+	PutObjectVersionACL
+	DeleteObjectVersion
 
 	ListBucket
 	ListVersions
@@ -58,6 +65,7 @@ const (
 	PutBucketLifecycle
 	PutBucketACL
 	PutBucketNotification
+	PutBucketVersioning
 	CreateBucket
 	DeleteBucket
 
@@ -70,9 +78,11 @@ const (
 
 // Sets of actions.
 const (
-	objectReadActions = GetObject | GetObjectVersion | GetObjectAttributes | GetObjectVersionAttributes | GetObjectTagging | GetObjectACL | ListParts
-	ObjectActions     = objectReadActions | PutObject | PutObjectTagging | DeleteObjectTagging | PutObjectACL | AbortUpload | DeleteObject
-	ListingActions    = ListBucket | ListVersions | ListUploads | ReadChanges
+	objectReadActions = GetObject | GetObjectVersion | GetObjectAttributes | GetObjectVersionAttributes | GetObjectTagging | GetObjectACL | ListParts |
+		GetObjectVersionTagging | GetObjectVersionACL
+	ObjectActions = objectReadActions | PutObject | PutObjectTagging | DeleteObjectTagging | PutObjectACL | AbortUpload | DeleteObject |
+		PutObjectVersionTagging | DeleteObjectVersionTagging | PutObjectVersionACL | DeleteObjectVersion
+	ListingActions = ListBucket | ListVersions | ListUploads | ReadChanges
 	// PrefixActions apply to all keys that start with their subject.
 	PrefixActions = ListingActions | PutCursor | UseCopyRun
 
@@ -84,8 +94,11 @@ const (
 	// ReadActions are those of a read-only access key.
 	ReadActions = objectReadActions | ListingActions | probeActions | configurationReadActions
 
+	// VersionRemovingActions can remove a version or the tags of a noncurrent one, or keep a bucket from retaining versions.
+	VersionRemovingActions = DeleteObjectVersion | PutObjectVersionTagging | DeleteObjectVersionTagging | PutBucketVersioning | PutBucketLifecycle | DeleteBucket
+
 	// publicActions are those that a bucket policy may grant.
-	publicActions = GetObject | GetObjectVersion | GetObjectTagging | GetObjectAttributes | GetObjectVersionAttributes |
+	publicActions = GetObject | GetObjectVersion | GetObjectTagging | GetObjectVersionTagging | GetObjectAttributes | GetObjectVersionAttributes |
 		ListBucket | ListVersions | GetBucketLocation
 )
 
@@ -104,6 +117,12 @@ var actionsByName = map[string]Action{
 	"s3:putobjectacl":               PutObjectACL,
 	"s3:abortmultipartupload":       AbortUpload,
 	"s3:deleteobject":               DeleteObject,
+	"s3:getobjectversiontagging":    GetObjectVersionTagging,
+	"s3:getobjectversionacl":        GetObjectVersionACL,
+	"s3:putobjectversiontagging":    PutObjectVersionTagging,
+	"s3:deleteobjectversiontagging": DeleteObjectVersionTagging,
+	"s3:putobjectversionacl":        PutObjectVersionACL,
+	"s3:deleteobjectversion":        DeleteObjectVersion,
 
 	"s3:listbucket":                 ListBucket,
 	"s3:listbucketversions":         ListVersions,
@@ -129,6 +148,7 @@ var actionsByName = map[string]Action{
 	"s3:putlifecycleconfiguration": PutBucketLifecycle,
 	"s3:putbucketacl":              PutBucketACL,
 	"s3:putbucketnotification":     PutBucketNotification,
+	"s3:putbucketversioning":       PutBucketVersioning,
 	"s3:createbucket":              CreateBucket | RepeatCreateBucket,
 	"s3:deletebucket":              DeleteBucket,
 	"s3:listallmybuckets":          ListBuckets,

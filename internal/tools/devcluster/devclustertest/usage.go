@@ -17,5 +17,5 @@ func (c *Cluster) GetUsage(name string) usage.Bucket {
 	index := slices.IndexFunc(buckets, func(bucket usage.Bucket) bool { return bucket.Name == name })
 	require.GreaterOrEqual(c.t, index, 0, "bucket=%q is not listed", name)
 	b := buckets[index]
-	return usage.Bucket{Objects: b.Objects, Bytes: b.Bytes, Uploads: b.Uploads, UploadBytes: b.UploadBytes}
+	return usage.Bucket{Objects: b.Objects, Bytes: b.Bytes, Uploads: b.Uploads, UploadBytes: b.UploadBytes, Versions: b.Versions, VersionBytes: b.VersionBytes}
 }

@@ -1,0 +1,86 @@
+package s3
+
+import (
+	"errors"
+
+	"ecstore/internal/object"
+	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/versionapi"
+)
+
+// copyToOwnHistory is a copy of an object to its own key in a versioned bucket, which writes a new version.
+func (s *Server) copyToOwnHistory(r *request, source copySource, options copyOptions) error {
+	if source.versionID != nil {
+		if options.replacesHeaders || options.replacesTags || options.algorithm != checksum.None || !source.canReadTags {
+			return s.copyBytes(r, source, options, nil)
+		}
+		return s.restoreVersion(r, source)
+	}
+	if err := r.checkSelfCopy(&options); err != nil {
+		return err
+	}
+	// The copy must not bring the old bytes back over a concurrent write.
+	requested := r.condition
+	requireSource := func(read *object.Info) {
+		version := read.Version
+		r.condition = &object.Condition{GetDate: metadata.GetDate, Evaluate: func(current *object.Info) error {
+			if current == nil || current.Version != version {
+				return object.ErrSuperseded
+			}
+			return requested.Check(current)
+		}}
+	}
+	for range maxSelfCopyAttemptCount {
+		if err := s.copyBytes(r, source, options, requireSource); !errors.Is(err, object.ErrSuperseded) {
+			return err
+		}
+	}
+	return s3err.ServiceUnavailable.Errorf("the object was replaced during each of %d attempts to copy it; retry with backoff", maxSelfCopyAttemptCount)
+}
+
+// restoreVersion makes an exact copy of source the current version. It has no limit on the size, because a large object is linked.
+func (s *Server) restoreVersion(r *request, source copySource) error {
+	r.AddHeader(copySourceVersionHeader, versionapi.FormatID(*source.versionID))
+	r.startHeartbeat(s.config.HeartbeatInterval)
+	stored, err := s.getVersionStore().RestoreVersion(object.RestoreRequest{
+		Key: source.storeKey, ID: *source.versionID, Client: r, Condition: r.condition, Versioning: *r.bucket.GetWriteVersioning(true),
+		DateHeaders: metadata.DateHeaders,
+		ComputeHeaders: func(info object.Info) (string, error) {
+			if info.IsHidden() {
+				return "", &object.HiddenError{Info: info}
+			}
+			restored, err := source.checkVersion(&info)
+			restored.headers.LastModified, restored.headers.AmbiguousSeconds = r.now, 0
+			return restored.headers.Encode(), err
+		},
+	})
+	if errors.Is(err, object.ErrNotFound) && !errors.Is(err, object.ErrKeyAbsent) {
+		return source.convertAbsence(err)
+	} else if err != nil {
+		return err
+	}
+	r.storedSize = stored.Size
+	if err := s.retainBucket(r.bucket); err != nil {
+		return err
+	}
+	r.addVersionID(stored.GetEnvelope().HistoryID)
+	return r.sendCopyResult("CopyObjectResult", &stored)
+}
+
+const copySourceVersionHeader = "x-amz-copy-source-version-id"
+
+// convertAbsence takes the object.ErrNotFound of a read of the source.
+func (c *copySource) convertAbsence(err error) error {
+	_, isHidden := errors.AsType[*object.HiddenError](err)
+	switch {
+	case !c.canList:
+		return errAccessDenied
+	case c.versionID == nil:
+		return err
+	case isHidden:
+		return s3err.InvalidRequest.Errorf("the source of a copy must not be a delete marker")
+	}
+	return errNoSuchVersion
+}

@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol/history"
+	"ecstore/internal/s3api/metadata"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/s3api/versionapi"
+)
+
+// versionElement is a Version or a DeleteMarker. Clients rely on the two being in one sequence.
+type versionElement struct {
+	XMLName      xml.Name
+	Key          xmlText
+	VersionID    string `xml:"VersionId"`
+	IsLatest     bool
+	LastModified string
+	ETag         string `xml:",omitempty"`
+	Size         *int64
+	StorageClass string `xml:",omitempty"`
+	Owner        *ownerElement
+}
+
+type versionsDocument[Element any] struct {
+	Name                string
+	KeyMarker           xmlText
+	VersionIDMarker     string `xml:"VersionIdMarker"`
+	NextKeyMarker       *xmlText
+	NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
+	MaxKeys             int
+	pageElements
+	Version []Element
+}
+
+func (s *Server) listObjectVersions(r *request) error {
+	l, err := r.parseListing("key-marker", "max-keys")
+	if err != nil {
+		return err
+	}
+	var afterID *object.HistoryID
+	versionMarker := r.query.Get("version-id-marker")
+	if versionMarker != "" {
+		if afterID, err = parseVersionID(r.bucket, versionMarker); err != nil {
+			return err
+		}
+	}
+	if !r.bucket.IsVersioned() {
+		return s.listNullVersions(r, &l, versionMarker)
+	}
+	if afterID != nil && l.marker == "" {
+		return s3err.InvalidArgument.Errorf("version-id-marker requires key-marker")
+	}
+	document := versionsDocument[versionElement]{
+		Name: r.bucketName, KeyMarker: l.encodeKey(l.marker), VersionIDMarker: versionMarker, MaxKeys: l.limit, pageElements: l.newPageElements(false),
+	}
+	if l.limit > 0 {
+		request := history.ListRequest{ListRequest: l.getStoreRequest(), AfterID: afterID}
+		request.Limit, request.ReduceHeaders = l.limit+1, metadata.RemoveLines
+		if versionMarker == versionapi.NullID {
+			err = s.locateNullVersion(request.StartAfter, afterID)
+		}
+		if err == nil {
+			err = s.addVersions(&document, &l, request)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendDocument("ListVersionsResult", document)
+}
+
+// locateNullVersion sets id to that of the null version of storeKey, if there is one.
+func (s *Server) locateNullVersion(storeKey string, id *object.HistoryID) error {
+	found, err := s.readVersion(object.GetRequest{Key: storeKey, MetadataOnly: true}, id)
+	if hidden, isHidden := errors.AsType[*object.HiddenError](err); isHidden {
+		found.Info = hidden.Info
+	}
+	*id = found.GetEnvelope().HistoryID
+	if errors.Is(err, object.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// addVersions fills one page. If an error follows the first version, it ends the page there, and the next one begins with the error.
+func (s *Server) addVersions(document *versionsDocument[versionElement], l *listing, request history.ListRequest) error {
+	var last history.Version
+	for version, err := range history.ListVersions(s.config.Store, request) {
+		count := len(document.Version) + len(document.CommonPrefixes)
+		if err != nil && count == 0 {
+			return l.explainFailure(err)
+		} else if err != nil || count == l.limit {
+			document.IsTruncated, document.NextKeyMarker = true, new(l.encodeKey(last.Key[len(l.bucketPrefix):]))
+			if !last.IsPrefix {
+				document.NextVersionIDMarker = versionapi.FormatMarker(last.Info.GetEnvelope().HistoryID)
+			}
+			return nil
+		}
+		last = version
+		key := l.encodeKey(version.Key[len(l.bucketPrefix):])
+		if version.IsPrefix {
+			document.CommonPrefixes = append(document.CommonPrefixes, prefixElement{key})
+			continue
+		}
+		listed, err := decodeVersion(&version.Info)
+		if err != nil {
+			return err
+		}
+		element := versionElement{
+			XMLName: xml.Name{Local: "DeleteMarker"}, Key: key, VersionID: versionapi.FormatID(listed.attributes.Envelope.HistoryID),
+			IsLatest: version.IsLatest, LastModified: formatXMLTime(listed.headers.LastModified), Owner: owner,
+		}
+		if !version.Info.IsHidden() {
+			element.XMLName.Local, element.ETag, element.Size, element.StorageClass = "Version", listed.attributes.FormatETag(), new(listed.size), storageClass
+		}
+		document.Version = append(document.Version, element)
+	}
+	return nil
+}
+
+// listNullVersions reports each object of an unversioned bucket as its only version.
+func (s *Server) listNullVersions(r *request, l *listing, versionMarker string) error {
+	page, err := s.listPage(r, l, objectElement{VersionID: versionapi.NullID, IsLatest: true, Owner: owner})
+	if err != nil {
+		return err
+	}
+	document := versionsDocument[objectElement]{
+		Name: r.bucketName, KeyMarker: l.encodeKey(l.marker), VersionIDMarker: versionMarker, NextKeyMarker: l.encodeOptionalKey(page.nextMarker),
+		MaxKeys: l.limit, pageElements: page.elements, Version: page.objects,
+	}
+	if page.elements.IsTruncated {
+		document.NextVersionIDMarker = versionapi.NullID
+	}
+	return r.sendDocument("ListVersionsResult", document)
+}
