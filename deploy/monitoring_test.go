@@ -68,7 +68,7 @@ func readLogSequence(t *testing.T, cluster *devclustertest.Cluster) []byte {
 
 func TestDashboardAndAlerts(t *testing.T) {
 	program := findProgram(t, "prometheus")
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "64"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "64", "--proxy-flag=--bucket-metrics"}})
 	// The control plane probes ten times per timeout. With 14 servers it has no spare to use.
 	cluster.RunCommand("node", "dead-timeout", "10s")
 	startLoad(t, cluster)
@@ -83,6 +83,8 @@ func TestDashboardAndAlerts(t *testing.T) {
 		prometheus.waitForResult("(" + query + ") >= 0")
 	}
 	prometheus.waitForResult(`ecstore_control_partitions{available_slots="14"} == 64`)
+	prometheus.waitForResult(`count(up{server!="", rack!="", host!=""}) == 14`)
+	prometheus.waitForResult(`ecstore_s3_bucket_received_bytes_total{bucket="tiles"} > 0 and ecstore_s3_bucket_sent_bytes_total{bucket="tiles"} > 0`)
 	prometheus.waitForResult(fmt.Sprintf(`sum(ecstore_storage_keys) == 14 * (8 + %s)`, readLogSequence(t, cluster)))
 	prometheus.waitForSilence()
 

@@ -51,7 +51,7 @@ func startPrometheus(t *testing.T, program string, cluster *devclustertest.Clust
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAll(readFile(t, "prometheus/alerts.yml"), []byte("for: 1s"))
 	rules = regexp.MustCompile(`(_lag_seconds.*) > \d+`).ReplaceAll(rules, []byte("$1 > 20"))
 	writeFile("alerts.yml", regexp.MustCompile(`\[\d+[mh]\]`).ReplaceAll(rules, []byte(testRange)))
-	for _, role := range []string{"control", "storage", "proxy"} {
+	for _, role := range []string{"control", "proxy"} {
 		var addresses []string
 		for _, process := range cluster.FilterByRole(role) {
 			addresses = append(addresses, cluster.GetAdminAddress(process.ID))
@@ -60,6 +60,7 @@ func startPrometheus(t *testing.T, program string, cluster *devclustertest.Clust
 		require.NoError(t, err)
 		writeFile(role+"-targets.json", targets)
 	}
+	writeFile("storage-targets.json", []byte(cluster.RunCommand("node", "targets")))
 	address := fmt.Sprint("127.0.0.1:", testport.Reserve(t, 1))
 	command := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=error")
 	command.Dir, command.Stderr = directory, os.Stderr

@@ -73,11 +73,14 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Control plane](control-plane.md): how 1,000 processes get the map without depending on etcd.
 - [One history for each cluster ID](one-history.md): how restores and rehearsals are kept from forking the map.
 - [The catalog's log](catalog-log.md): why the storage servers keep every change of buckets and keys.
+- [Rotating the cluster secret](secret-rotation.md): why it takes three rolling restarts, and how a wrong secret is noticed.
 - [Upgrading a running cluster](cluster-version.md): how new formats are enabled only when every process can read them.
 
 ## S3 features
 
 - [Authorization](authorization.md): how requests map to permissions.
+- [Temporary credentials](temporary-credentials.md): how a session is verified without any stored state.
+- [The audit trail, quotas and traffic per bucket](audit-and-quotas.md): how they stay off the path of a request.
 - [Bucket deletion](bucket-deletion.md): how no write to a deleted bucket is acknowledged.
 - [Usage per bucket](bucket-usage.md): how objects are counted without a listing.
 - [The change feed](change-feed.md): how every change is found in the servers' lists, and how a lost deletion is noticed.

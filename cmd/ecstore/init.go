@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,11 @@ func newInitCommand() *cobra.Command {
 	command := newOperatorCommand("init", "Create the first cluster map and the first access key", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
 		nodes, err := readNodesFile(nodesFile)
 		if err != nil {
+			return err
+		}
+		if m, err := s.ReadMap(ctx); err == nil {
+			return s.confirmInitialized(m, nodes, partitionCount)
+		} else if !errors.Is(err, control.ErrNotInitialized) {
 			return err
 		}
 		if err := s.checkServersAreUnused(ctx, nodes); err != nil {
@@ -50,12 +54,21 @@ func newInitCommand() *cobra.Command {
 	return command
 }
 
+// confirmInitialized lets init be repeated. It succeeds if m is what init would create, and prints no access key.
+func (s *operatorSession) confirmInitialized(m *placement.Map, nodes []placement.Node, partitionCount int) error {
+	if len(m.Partitions) != partitionCount {
+		return fmt.Errorf("%w, with %d partitions instead of %d", control.ErrAlreadyInitialized, len(m.Partitions), partitionCount)
+	}
+	if plan, err := operator.PlanInventory(m, nodes, false); err != nil || len(plan.Steps)+len(plan.Unlisted) > 0 {
+		return fmt.Errorf("%w, whose servers differ from the file: see `ecstore node apply --dry-run`", control.ErrAlreadyInitialized)
+	}
+	return s.printMessage(map[string]any{"cluster_id": m.ClusterID, "domain_tolerances": m.GetDomainTolerances()},
+		"Cluster %s already has these servers, and is unchanged. `ecstore key create` makes another access key.", m.ClusterID)
+}
+
 // checkServersAreUnused keeps a second cluster from being created over one whose control plane was lost.
 // A server opens its RPC port only once it belongs to a cluster.
 func (s *operatorSession) checkServersAreUnused(ctx context.Context, nodes []placement.Node) error {
-	if _, err := s.ReadMap(ctx); !errors.Is(err, control.ErrNotInitialized) {
-		return cmp.Or(err, control.ErrAlreadyInitialized)
-	}
 	rpcClient := rpc.NewClient(rpc.ClientConfig{Name: "init", Credentials: s.credentials})
 	defer rpcClient.Close()
 	probes, ctx := errgroup.WithContext(ctx)

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/control"
-	"ecstore/internal/control/health"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/placement"
 )
@@ -21,7 +18,7 @@ var errNameOrNodesFile = errors.New("specify either NAME or --nodes-file")
 
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, add, change and remove storage servers",
-		newNodeListCommand(), newNodeAddCommand(), newNodeUpdateCommand(), newNodeDrainCommand(), newCancelDrainCommand(), newNodeReplaceCommand(),
+		newNodeListCommand(), newNodeTargetsCommand(), newNodeApplyCommand(), newNodeAddCommand(), newNodeUpdateCommand(), newNodeDrainCommand(), newCancelDrainCommand(), newNodeReplaceCommand(),
 		newNodeWaitCommand(), newOKToStopCommand(), newSafeToDestroyCommand(), newMaintenanceCommand(), newDeadTimeoutCommand())
 }
 
@@ -42,35 +39,6 @@ func completeNodeField(getValue func(placement.Node) string) cobra.CompletionFun
 	})
 }
 
-func newNodeListCommand() *cobra.Command {
-	return newOperatorCommand("list", "List the storage servers", cobra.NoArgs, func(ctx context.Context, s *operatorSession, _ []string) error {
-		answer, err := s.QueryHealth(ctx, s.credentials, operator.HealthQuery{WithProxies: true})
-		if err != nil {
-			return err
-		}
-		return s.printResult(answer.Nodes, func(w io.Writer) { writeNodeTable(w, answer.Nodes) })
-	})
-}
-
-func writeNodeTable(w io.Writer, nodes []health.Node) {
-	fmt.Fprintln(w, "NAME\tADDRESS\tZONE\tRACK\tHOST\tWEIGHT\tSTATE\tSLOTS\tUP\tVOTER\tUNSETTLED\tLIVE\tDISK\tCONDITION")
-	for _, node := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%d\t", node.Name, node.Address,
-			cmp.Or(node.Zone, "-"), cmp.Or(node.Rack, "-"), cmp.Or(node.GetHost(), "-"), node.Weight, node.State, node.Slots)
-		isUp := map[health.Condition]string{health.ConditionDown: "no", health.ConditionUnused: "-"}[node.Condition]
-		figures := "-\t-\t-\t-"
-		if status := node.Status; status != nil {
-			figures = fmt.Sprintf("%d/%d\t%d\t%s\t%s", status.VoterPartitions, status.Partitions, status.UnsettledKeys,
-				formatBytes(status.LiveBytes), formatBytes(status.DiskBytes))
-		}
-		fmt.Fprintf(w, "%s\t%s\t%s", cmp.Or(isUp, "yes"), figures, node.Condition)
-		if node.Error != "" {
-			fmt.Fprintf(w, ": %q", node.Error)
-		}
-		fmt.Fprintln(w)
-	}
-}
-
 // newNodeChangeCommand returns a command that applies a change and, with --wait, follows the moves.
 func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalArgs, getChanges func(names []string) (operator.NodeChanges, error)) *cobra.Command {
 	var wait bool
@@ -79,18 +47,22 @@ func newNodeChangeCommand(use, short string, validateArguments cobra.PositionalA
 		if err != nil {
 			return err
 		}
-		m, err := s.ChangeNodes(ctx, changes)
-		if err != nil {
-			return err
-		}
-		s.recordAction(ctx, changes.ListNames()...)
-		if wait {
-			return waitForMembership(ctx, s, nil)
-		}
-		return s.printMessage(map[string]any{"map_version": m.Version}, "Recorded in map version %d. Follow the work with `ecstore node wait`.", m.Version)
+		return s.changeNodes(ctx, changes, wait)
 	})
 	command.Flags().BoolVar(&wait, "wait", false, "wait until all slots have moved")
 	return command
+}
+
+func (s *operatorSession) changeNodes(ctx context.Context, changes operator.NodeChanges, wait bool) error {
+	m, err := s.ChangeNodes(ctx, changes)
+	if err != nil {
+		return err
+	}
+	s.recordAction(ctx, changes.ListNames()...)
+	if wait {
+		return waitForMembership(ctx, s, nil)
+	}
+	return s.printMessage(map[string]any{"map_version": m.Version}, "Recorded in map version %d. Follow the work with `ecstore node wait`.", m.Version)
 }
 
 func newNodeWaitCommand() *cobra.Command {

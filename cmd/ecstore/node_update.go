@@ -7,19 +7,6 @@ import (
 	"ecstore/internal/placement"
 )
 
-// updatableFields holds, for each flag of addNodeFlags, the function that copies its field.
-var updatableFields = []struct {
-	flagName  string
-	copyField func(node, source *placement.Node)
-}{
-	{"address", func(node, source *placement.Node) { node.Address = source.Address }},
-	{"admin-address", func(node, source *placement.Node) { node.AdminAddress = source.AdminAddress }},
-	{"zone", func(node, source *placement.Node) { node.Zone = source.Zone }},
-	{"rack", func(node, source *placement.Node) { node.Rack = source.Rack }},
-	{"host", func(node, source *placement.Node) { node.Host = source.Host }},
-	{"weight", func(node, source *placement.Node) { node.Weight = source.Weight }},
-}
-
 func newNodeUpdateCommand() *cobra.Command {
 	var flagValues placement.Node
 	var nodesFile string
@@ -37,9 +24,9 @@ func newNodeUpdateCommand() *cobra.Command {
 			}
 			for _, source := range sources {
 				changes.Update = append(changes.Update, operator.NodeUpdate{Name: source.Name, Apply: func(node *placement.Node) {
-					for _, field := range updatableFields {
-						if nodesFile != "" || command.Flags().Changed(field.flagName) {
-							field.copyField(node, &source)
+					for _, field := range operator.NodeFields {
+						if nodesFile != "" || command.Flags().Changed(field.Name) {
+							field.CopyValue(node, &source)
 						}
 					}
 				}})
@@ -51,9 +38,9 @@ func newNodeUpdateCommand() *cobra.Command {
 	command.Flag("weight").DefValue = "0"
 	command.Flags().StringVar(&nodesFile, "nodes-file", "", "JSON array of complete nodes, as for init, to change at once")
 	flagNames := []string{"nodes-file"}
-	for _, field := range updatableFields {
-		command.MarkFlagsMutuallyExclusive("nodes-file", field.flagName)
-		flagNames = append(flagNames, field.flagName)
+	for _, field := range operator.NodeFields {
+		command.MarkFlagsMutuallyExclusive("nodes-file", field.Name)
+		flagNames = append(flagNames, field.Name)
 	}
 	command.MarkFlagsOneRequired(flagNames...)
 	command.ValidArgsFunction = completeNodeNames

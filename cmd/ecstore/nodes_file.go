@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"ecstore/internal/placement"
+	"ecstore/internal/protocol"
 )
 
 func readNodesFile(path string) ([]placement.Node, error) {
+	var listed placement.Map
 	isListed := map[string]bool{}
 	// hasZone is by rack. A node that lacks its rack's zone would count as a rack apart.
 	hasZone := map[string]bool{}
@@ -21,7 +24,11 @@ func readNodesFile(path string) ([]placement.Node, error) {
 			return errors.New("state and maintenance_end are set by `ecstore node` commands, not by this file")
 		}
 		isListed[node.Name], hasZone[node.Rack] = true, node.Zone != ""
-		return validateWeight(node.Weight)
+		// ValidateNode skips the node of the map that has the same ID.
+		numbered := *node
+		numbered.ID = protocol.NodeID(len(listed.Nodes) + 1)
+		listed.Nodes = append(listed.Nodes, numbered)
+		return cmp.Or(validateWeight(node.Weight), listed.ValidateNode(&numbered), listed.CheckDomainCase(node))
 	})
 }
 

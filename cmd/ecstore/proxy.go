@@ -57,6 +57,7 @@ func newProxyCommand() *cobra.Command {
 	flags.StringSliceVar(&options.s3.Domains, "domain", nil, "domain under which BUCKET.DOMAIN selects a bucket")
 	flags.BoolVar(&options.s3.AccessLog, "access-log", false, "log every request")
 	flags.BoolVar(&options.s3.AuditLog, "audit-log", false, "log every change and every denied request")
+	flags.BoolVar(&options.s3.BucketMetrics, "bucket-metrics", false, "count the requests and bytes of each bucket in the metrics")
 	flags.StringSliceVar(&options.balancers, "trusted-balancer", nil, "IP `address` or network of a load balancer, whose X-Forwarded-For names the client in the log")
 	flags.StringVar(&options.rolesFile, "roles-file", "", "JSON array of the roles for which OIDC tokens get temporary credentials")
 	flags.DurationVar(&options.uploadExpiry, "upload-expiry", multipart.DefaultExpiry, "age at which an unfinished multipart upload is aborted, unless a lifecycle rule selects it")

@@ -32,6 +32,9 @@ func writeStatus(w io.Writer, s *operator.ClusterStatus) {
 	fmt.Fprintf(w, "Version:\t%s\n", s.Upgrade)
 	reachable := slices.DeleteFunc(slices.Clone(s.ControlMembers), func(member operator.Member) bool { return !member.Reachable })
 	fmt.Fprintf(w, "Control:\t%d of %d members reachable\n", len(reachable), len(s.ControlMembers))
+	if proxies := s.Proxies; proxies != nil {
+		fmt.Fprintf(w, "Proxies:\t%d ready, %d not ready\n", len(proxies.Ready), len(proxies.NotReady))
+	}
 	var conditions []string
 	for _, condition := range slices.Backward(health.Conditions) {
 		if count := s.NodesByCondition[condition]; count > 0 {

@@ -83,7 +83,7 @@ func Open(config Config) (*Server, error) {
 	}
 	config.Store.Boot, config.Store.PartitionCount = s.boot, config.PartitionCount
 	if config.Faults != nil {
-		config.Store.InjectFault = func(operation engine.FileOperation) error { return getInjectedError(config.Faults, operation) }
+		config.Store.InjectFault = func(operation engine.FileOperation) error { return injectFileFault(config.Faults, operation) }
 	}
 	var err error
 	if s.store, err = engine.Open(config.Store); err != nil {
@@ -101,12 +101,14 @@ func Open(config Config) (*Server, error) {
 	return s, nil
 }
 
-func getInjectedError(faults *fault.Injector, operation engine.FileOperation) error {
+func injectFileFault(faults *fault.Injector, operation engine.FileOperation) error {
 	switch {
 	case operation == engine.FileWrite && faults.IsDiskFull():
 		return syscall.ENOSPC
 	case operation == engine.FileSync && faults.HasSyncError():
 		return syscall.EIO
+	case operation == engine.FileSync:
+		time.Sleep(faults.GetSyncDelay())
 	}
 	return nil
 }

@@ -47,9 +47,9 @@ func startHarness(t *testing.T, nodeCount int) *harness {
 }
 
 // startHarnessWithProxies sends all requests to the first proxy.
-func startHarnessWithProxies(t *testing.T, nodeCount, proxyCount int) *harness {
+func startHarnessWithProxies(t *testing.T, nodeCount, proxyCount int, arguments ...string) *harness {
 	t.Parallel()
-	cluster := devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: []string{"--partitions", "8", "--proxies", fmt.Sprint(proxyCount), "--proxy-cache-size", "0"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: append(arguments, "--partitions", "8", "--proxies", fmt.Sprint(proxyCount), "--proxy-cache-size", "0")})
 	h := &harness{cluster, t, cluster.NewS3Client(0), map[string][]byte{}, 1000}
 	_, err := h.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(bucket)})
 	require.NoError(t, err)

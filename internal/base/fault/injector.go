@@ -122,6 +122,11 @@ func (i *Injector) IsDiskFull() bool { return i.getSnapshot().DiskFull }
 // HasSyncError reports whether fsync must fail.
 func (i *Injector) HasSyncError() bool { return i.getSnapshot().SyncError }
 
+// GetSyncDelay returns the delay to add to every fsync.
+func (i *Injector) GetSyncDelay() time.Duration {
+	return time.Duration(i.getSnapshot().SyncDelayMilliseconds) * time.Millisecond
+}
+
 // Now returns the wall-clock time plus the injected skew. Use it for
 // timestamps only: a change of skew distorts measured durations.
 func (i *Injector) Now() time.Time {

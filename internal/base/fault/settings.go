@@ -34,6 +34,8 @@ type Settings struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 	// SyncError makes a storage server's fsync calls fail.
 	SyncError bool `json:"sync_error,omitempty"`
+	// SyncDelayMilliseconds adds to each of them.
+	SyncDelayMilliseconds int64 `json:"sync_delay_ms,omitempty"`
 	// DiskReadsPerSecond limits a storage server's reads of fragments, and DiskLatencyMilliseconds adds to each.
 	DiskReadsPerSecond      int   `json:"disk_reads_per_second,omitempty"`
 	DiskLatencyMilliseconds int64 `json:"disk_latency_ms,omitempty"`
@@ -82,6 +84,9 @@ func (s Settings) validateRanges() error {
 	}
 	if s.DiskLatencyMilliseconds < 0 || s.DiskLatencyMilliseconds > maxDelayMilliseconds {
 		return fmt.Errorf("disk_latency_ms=%d is outside the range 0 to %d", s.DiskLatencyMilliseconds, maxDelayMilliseconds)
+	}
+	if s.SyncDelayMilliseconds < 0 || s.SyncDelayMilliseconds > maxDelayMilliseconds {
+		return fmt.Errorf("sync_delay_ms=%d is outside the range 0 to %d", s.SyncDelayMilliseconds, maxDelayMilliseconds)
 	}
 	if s.DiskReadsPerSecond < 0 || s.LinkMegabitsPerSecond < 0 {
 		return fmt.Errorf("disk_reads_per_second=%d and link_mbit_per_second=%d must not be negative", s.DiskReadsPerSecond, s.LinkMegabitsPerSecond)

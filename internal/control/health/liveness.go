@@ -82,6 +82,13 @@ func (l *Liveness) Observe(m *placement.Map, getCondition func(protocol.NodeID) 
 // IsSuspended reports whether too many servers are down for automatic replacement.
 func (l *Liveness) IsSuspended() bool { return l.isSuspended }
 
+// IsReplacementSuspended is Liveness.IsSuspended after one round with the conditions of c.
+func (c *Cluster) IsReplacementSuspended() bool {
+	var liveness Liveness
+	liveness.Observe(c.Map, func(id protocol.NodeID) Condition { return c.Nodes[id-1].Condition }, 0)
+	return liveness.IsSuspended()
+}
+
 // IsDown reports whether the node did not work in the last round, or was added after it.
 func (l *Liveness) IsDown(id protocol.NodeID) bool {
 	return l.outages[id].isDown || int(id) > l.observedNodeCount

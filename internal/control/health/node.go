@@ -1,6 +1,8 @@
 package health
 
 import (
+	"time"
+
 	"ecstore/internal/base/admin"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -45,6 +47,8 @@ type Node struct {
 	// Error explains ConditionDown, ConditionUnknown, ConditionFailing and ConditionUnreachable.
 	Error string `json:"error,omitempty"`
 
+	// syncDuration is Report.SyncDuration.
+	syncDuration time.Duration
 	// pendingSlotCount counts the slots that unpublished epochs give to the server.
 	pendingSlotCount int
 	// lostSlots holds the reported slots that the map gives to others.
@@ -80,7 +84,7 @@ func (n *Node) applyProbe(probe Probe) {
 	if report == nil {
 		return
 	}
-	n.Status, n.MapVersion = report.Status, report.MapVersion
+	n.Status, n.MapVersion, n.syncDuration = report.Status, report.MapVersion, report.SyncDuration
 	switch {
 	case report.Status == nil:
 		n.Condition = ConditionUnknown

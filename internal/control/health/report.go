@@ -3,6 +3,7 @@ package health
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"ecstore/internal/base/admin"
 	"ecstore/internal/base/codec"
@@ -21,6 +22,8 @@ type Report struct {
 	MapVersion uint64               `json:"map_version"`
 	// DiskError is why a write that the server made for this report failed, other than for lack of space.
 	DiskError string `json:"disk_error,omitempty"`
+	// SyncDuration is the shortest time that such a write took, or 0 if it is unknown.
+	SyncDuration time.Duration `json:"sync_nanoseconds,omitempty"`
 	// Slots has an entry for each partition in which the server believes that it is a holder or a former holder.
 	Slots []SlotReport `json:"-"`
 }

@@ -3,7 +3,6 @@ package health
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"ecstore/internal/base/admin"
@@ -22,9 +21,6 @@ const (
 	// StateUnavailable says that some requests are known to fail.
 	StateUnavailable State = "unavailable"
 )
-
-// maxListedNames bounds the servers that one message names.
-const maxListedNames = 14
 
 // Summary holds the totals of a Cluster. Unused nodes do not count.
 type Summary struct {
@@ -150,6 +146,9 @@ func (c *Cluster) ListProblems(summary *Summary) []Problem {
 			addIf(names != "", string(condition), "%s: %s", description, names)
 		}
 	}
+	slowSyncLimit := c.getSlowSyncLimit()
+	slowNames := c.formatNames(func(n *Node) bool { return n.syncDuration >= slowSyncLimit })
+	addIf(slowNames != "", "slow-sync", "servers whose disks take %s or more for a sync: %s", slowSyncLimit, slowNames)
 	addIf(summary.UnsettledKeys > 0, "unsettled", "the servers list %d keys that are not known to be complete", summary.UnsettledKeys)
 	poorlySpreadCount := c.Map.CountPoorlySpreadPartitions()
 	addIf(poorlySpreadCount > 0, "spread", "%d partitions have more slots in one zone, rack or host than the servers require: "+
@@ -174,18 +173,4 @@ func (c *Cluster) listMaintenanceEnds() (ends []time.Time) {
 // FormatOutdatedHolders names the holders that have reported a map version below requiredVersion, or returns "".
 func (c *Cluster) FormatOutdatedHolders(requiredVersion uint64) string {
 	return c.formatNames(func(n *Node) bool { return n.Slots > 0 && n.MapVersion != 0 && n.MapVersion < requiredVersion })
-}
-
-// formatNames lists the nodes that match, or returns "" if none does.
-func (c *Cluster) formatNames(matches func(*Node) bool) string {
-	var names []string
-	for index := range c.Nodes {
-		if matches(&c.Nodes[index]) {
-			names = append(names, c.Nodes[index].Name)
-		}
-	}
-	if len(names) > maxListedNames {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
-	}
-	return strings.Join(names, ", ")
 }

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/control/usage"
@@ -63,6 +64,8 @@ type ClusterStatus struct {
 	health.Summary
 	Settings *control.Settings `json:"settings"`
 
+	// Proxies is nil below cluster version 4, and unless the query has both WithProxies and WithControlPlane.
+	Proxies          *ProxyStatus               `json:"proxies,omitempty"`
 	ControlMembers   []Member                   `json:"control_members"`
 	Upgrade          UpgradeStatus              `json:"upgrade"`
 	DomainTolerances placement.DomainTolerances `json:"domain_tolerances"`
@@ -88,24 +91,36 @@ func (o *Operator) AnswerHealthQuery(ctx context.Context, prober *Prober, query 
 	if status.Settings, err = o.ReadSettings(ctx); err != nil {
 		return nil, err
 	}
-	var proxies []health.ProxyReport
+	var proxyAnswers []control.ReachabilityAnswer
 	var proxyQuery errgroup.Group
 	if query.WithProxies {
 		proxyQuery.Go(func() (err error) {
-			proxies, err = queryProxies(ctx, o.DB.Database)
+			proxyAnswers, err = queryProxies(ctx, o.DB.Database)
 			return err
 		})
 	}
 	probes := prober.probeServers(ctx, m)
 	// During the space alarm, which the status reports, the proxies cannot be asked.
-	if err := proxyQuery.Wait(); err != nil && (query.Stop != nil || !errors.Is(err, rpctypes.ErrNoSpace)) {
-		return nil, err
+	proxyError := proxyQuery.Wait()
+	if proxyError != nil && (query.Stop != nil || !errors.Is(proxyError, rpctypes.ErrNoSpace)) {
+		return nil, proxyError
+	}
+	var proxies []health.ProxyReport
+	for _, proxyAnswer := range proxyAnswers {
+		proxies = append(proxies, proxyAnswer.ProxyReport)
 	}
 	cluster := health.Assess(m, probes, proxies...)
 	cluster.ApplyPendingEpochs(pending.ListSuccessors(m))
 	answer.Nodes, status.Summary = cluster.Nodes, cluster.Summarize()
 	status.Health, status.Problems = status.GetState(), cluster.ListProblems(&status.Summary)
 	status.reportOutdatedMaps(cluster, prober.MapHistory.getRequiredVersion(m.Version))
+	if status.Settings.DeadServerTimeout > 0 && cluster.IsReplacementSuspended() {
+		status.Problems = append(status.Problems, health.Problem{Code: "replacement-suspended",
+			Message: "automatic replacement is suspended, because so many servers are down that an outage is likelier than a loss: start them, or run `ecstore node replace` on those that are lost"})
+	}
+	if query.WithProxies && query.WithControlPlane && proxyError == nil && m.ClusterVersion >= format.Version4 {
+		status.describeProxies(proxyAnswers)
+	}
 	var errUnconfirmed error
 	if status.Settings.MembershipPaused {
 		// A holder that has not confirmed m may have a newer map, which gives slots to other servers.
@@ -182,18 +197,18 @@ func (o *Operator) describeControlPlane(ctx context.Context, status *ClusterStat
 
 // queryProxies returns the reports of pings that began after the call. A proxy that does not answer
 // in time is not awaited again until it has answered.
-func queryProxies(ctx context.Context, d control.Database) (reports []health.ProxyReport, _ error) {
+func queryProxies(ctx context.Context, d control.Database) ([]control.ReachabilityAnswer, error) {
 	request, err := d.Commit(ctx, nil, clientv3.OpPut(control.ReachabilityRequestKey, ""))
 	if err != nil {
 		return nil, err
 	}
-	latest := map[string]health.ProxyReport{}
+	latest := map[string]control.ReachabilityAnswer{}
 	err = d.WaitForProxies(ctx, control.ReachabilityAnswerPrefix, "a request to ping the storage servers", func(entry *mvccpb.KeyValue) bool {
 		answer, err := control.DecodeJSON[control.ReachabilityAnswer](entry.Key, entry.Value)
 		if err != nil || answer.RequestRevision < request.Header.Revision {
 			return false
 		}
-		latest[string(entry.Key)] = answer.ProxyReport
+		latest[string(entry.Key)] = *answer
 		return true
 	})
 	return slices.Collect(maps.Values(latest)), err

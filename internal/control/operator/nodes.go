@@ -79,6 +79,12 @@ func (c NodeChanges) ApplyToMap(m *placement.Map) error {
 	if err = errors.Join(err, cancelDrains(m, c.CancelDrain), applyNodeUpdates(m, c.Update), m.AddNodes(c.Add)); err != nil {
 		return err
 	}
+	changedNames := NodeChanges{Add: c.Add, Update: c.Update}.ListNames()
+	for _, name := range changedNames {
+		if err := m.CheckDomainCase(m.FindNode(name)); err != nil {
+			return err
+		}
+	}
 	remainingCount := 0
 	for _, node := range m.Nodes {
 		if node.State == placement.StateActive {

@@ -69,6 +69,9 @@ type Config struct {
 	AuditLog bool
 	// TrustedBalancers are the networks whose X-Forwarded-For gives the log the address of a client.
 	TrustedBalancers []netip.Prefix
+	// BucketMetrics counts the requests and bytes of each bucket. It is off by default because it costs three lookups per request, and
+	// series for every bucket on every proxy. Turn it on to attribute traffic; see journal/audit-and-quotas.md.
+	BucketMetrics bool
 	// Registerer, if not nil, receives the metrics.
 	Registerer prometheus.Registerer
 	// VersioningDelay is how long the first PutBucketVersioning of a bucket waits for its unversioned changes. It defaults to two deadlines.
@@ -86,10 +89,12 @@ type Config struct {
 
 // Server is the S3 front end of one proxy.
 type Server struct {
-	config         Config
-	http           *httpserver.Server
-	verifier       *sigv4.Verifier
-	metrics        *metrics
+	config   Config
+	http     *httpserver.Server
+	verifier *sigv4.Verifier
+	metrics  *metrics
+	// bucketMetrics is nil without Config.BucketMetrics.
+	bucketMetrics  *bucketMetrics
 	errorLog       *errorLog
 	auditLogger    *slog.Logger
 	requests       sync.Pool
@@ -118,6 +123,9 @@ func NewServer(config Config) *Server {
 		metrics: newMetrics(config.Registerer), errorLog: newErrorLog(config.Logger),
 		auditLogger:    audit.NewLogger(config.Logger, config.AccessLog || config.AuditLog),
 		documentBudget: transfer.NewBudget(documentMemory, config.SpoolDirectory),
+	}
+	if config.BucketMetrics {
+		s.bucketMetrics = newBucketMetrics(config.Registerer)
 	}
 	s.getStarter, _ = config.Store.(object.GetStarter)
 	s.requests.New = func() any { return new(request) }
@@ -165,6 +173,9 @@ func (s *Server) endHandler(r *request, err error) {
 	}
 	duration := s.config.Now().Sub(r.now)
 	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
+	if s.bucketMetrics != nil {
+		s.bucketMetrics.recordRequest(r)
+	}
 	if s.config.AccessLog || s.config.AuditLog {
 		s.logRequest(r, err, duration)
 	}

@@ -59,11 +59,17 @@ func (r *healthReporter) buildReport() *health.Report {
 	defer cancel()
 	report := &health.Report{MapVersion: r.Control.GetMap().Version, Status: new(r.GetStatus())}
 	writeErrors := make(chan error, 1)
-	r.startTask(func() { writeErrors <- r.store.CheckWrites() })
+	var syncDuration time.Duration
+	r.startTask(func() {
+		var err error
+		syncDuration, err = r.measureWrites()
+		writeErrors <- err
+	})
 	report.Slots = r.describeSlots()
 	var err error
 	select {
 	case err = <-writeErrors:
+		report.SyncDuration = syncDuration
 	case <-ctx.Done():
 		err = fmt.Errorf("a write did not finish within %s", operator.ReportTimeout)
 	}
@@ -76,6 +82,23 @@ func (r *healthReporter) buildReport() *health.Report {
 		report.DiskError = "the latest write before this check failed"
 	}
 	return report
+}
+
+// measureWrites returns the shortest time of engine.Store.CheckWrites. It repeats a slow check, so that a single stall does not count,
+// but only while that leaves most of operator.ReportTimeout.
+func (r *healthReporter) measureWrites() (shortest time.Duration, err error) {
+	const maxCheckCount = 3
+	shortest = operator.ReportTimeout
+	repetitionEnd := time.Now().Add(operator.ReportTimeout / 8)
+	for range maxCheckCount {
+		start := time.Now()
+		err = r.store.CheckWrites()
+		shortest = min(shortest, time.Since(start))
+		if err != nil || shortest < health.SlowSyncDuration || time.Now().After(repetitionEnd) {
+			break
+		}
+	}
+	return shortest, err
 }
 
 // describeSlots reports a slot as incomplete unless it sees the opposite within settleTimeout.
