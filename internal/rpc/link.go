@@ -248,13 +248,8 @@ func (l *link) flushScheduled() (frameCount, callCount int) {
 func (l *link) flushAndUnlock() {
 	hasBatch := l.takeBatchLocked()
 	l.mutex.Unlock()
-	if !hasBatch || !l.encryptBatch() {
-		return
-	}
-	if !l.writeBatch(0) {
+	if hasBatch && (!l.writeBatch(0) || l.finishBatch()) {
 		go l.runWriter()
-	} else if l.finishBatch() {
-		go l.encryptAndRunWriter()
 	}
 }
 
@@ -262,20 +257,13 @@ func (l *link) startWriterAndUnlock() {
 	hasBatch := l.takeBatchLocked()
 	l.mutex.Unlock()
 	if hasBatch {
-		go l.encryptAndRunWriter()
+		go l.runWriter()
 	}
 }
 
-func (l *link) encryptAndRunWriter() {
-	if l.encryptBatch() {
-		l.runWriter()
-	}
-}
-
-// runWriter writes the current batch, which is already encrypted, and every
-// batch that is requested meanwhile.
+// runWriter writes the current batch, and every batch that is requested meanwhile.
 func (l *link) runWriter() {
-	for l.writeBatch(l.writeTimeout) && l.finishBatch() && l.encryptBatch() {
+	for l.writeBatch(l.writeTimeout) && l.finishBatch() {
 	}
 }
 
@@ -306,14 +294,6 @@ func (l *link) finishBatch() bool {
 	l.drained.Broadcast()
 	l.isWriting = false
 	return l.needsFlush && l.takeBatchLocked()
-}
-
-func (l *link) encryptBatch() (ok bool) {
-	err := l.socket.encryptChunks(l.batch, l.releaseChunk)
-	if err != nil {
-		l.closeLink(wrapConnectionError(err))
-	}
-	return err == nil
 }
 
 // writeBatch reports whether it wrote the whole batch. An error closes the link.

@@ -30,8 +30,8 @@ func (s *socket) ReadAvailable(destination []byte) (int, error) {
 	return count, err
 }
 
-// WriteChunks is that of rawsocket.Socket. A limited link counts as a full socket until it is this connection's turn.
-func (s *socket) WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
+// sendChunks is rawsocket.Socket.WriteChunks. A limited link counts as a full socket until it is this connection's turn.
+func (s *socket) sendChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
 	if s.faults.IsLinkLimited() {
 		if timeout == 0 {
 			return 0, nil

@@ -28,7 +28,9 @@ type socket struct {
 	tls    *tls.Conn
 	bridge *tlsBridge
 	reader frameReader
-	faults *fault.Injector
+	// encrypted belongs to the goroutine that writes.
+	encrypted encryptedWrite
+	faults    *fault.Injector
 	// limitedReadCount is the bytes of the current WaitAndRead, while faults limits the link.
 	limitedReadCount int
 	// skipsWait is set during readWithoutWaiting.
@@ -103,18 +105,54 @@ func (s *socket) readRecords(destination []byte) (total int, err error) {
 	return 0, err
 }
 
-// encryptChunks replaces each chunk with its TLS records and passes it to release, if TLS is in use.
-func (s *socket) encryptChunks(chunks [][]byte, release func(chunk []byte)) error {
+// WriteChunks is that of rawsocket.Socket. With TLS, a call that has returned 0 must be repeated with the same chunks and offset.
+func (s *socket) WriteChunks(chunks [][]byte, offset int, timeout time.Duration) (int, error) {
 	if s.tls == nil {
-		return nil
+		return s.sendChunks(chunks, offset, timeout)
 	}
-	for index, chunk := range chunks {
-		if _, err := s.tls.Write(chunk); err != nil {
+	w := &s.encrypted
+	if w.records[0] == nil {
+		if err := s.encryptPrefix(chunks, offset); err != nil {
+			return 0, err
+		}
+	}
+	for w.sentSize < len(w.records[0]) {
+		count, err := s.sendChunks(w.records[:], w.sentSize, timeout)
+		if count == 0 {
+			return 0, err
+		}
+		w.sentSize += count
+	}
+	buffer.Put(w.records[0])
+	w.records[0] = nil
+	return w.plaintextSize, nil
+}
+
+// maxEncryptedSize bytes are encrypted and sent at a time, so that their records stay in the processor's cache.
+const maxEncryptedSize = 128 << 10
+
+// encryptedWrite is the TLS records of plaintextSize bytes, of which the socket has accepted sentSize bytes.
+type encryptedWrite struct {
+	records                 [1][]byte
+	plaintextSize, sentSize int
+}
+
+// encryptPrefix fills s.encrypted with the first bytes of chunks, after offset bytes of the first.
+func (s *socket) encryptPrefix(chunks [][]byte, offset int) error {
+	size := -offset
+	for index := 0; index < len(chunks) && size < maxEncryptedSize; index++ {
+		size += len(chunks[index])
+	}
+	size = min(size, maxEncryptedSize)
+	s.bridge.reserveRecords(size)
+	for remainingSize := size; remainingSize > 0; chunks, offset = chunks[1:], 0 {
+		count, err := s.tls.Write(chunks[0][offset:min(len(chunks[0]), offset+remainingSize)])
+		if err != nil {
 			return err
 		}
-		chunks[index] = s.bridge.takeRecords()
-		release(chunk)
+		remainingSize -= count
 	}
+	s.encrypted = encryptedWrite{records: [1][]byte{s.bridge.takeRecords()}, plaintextSize: size}
 	return nil
 }
 
@@ -152,6 +190,14 @@ func (b *tlsBridge) Write(record []byte) (int, error) {
 	defer b.mutex.Unlock()
 	b.records = append(buffer.Grow(b.records, len(record)), record...)
 	return len(record), nil
+}
+
+// reserveRecords saves the reallocations for the records of plaintextSize bytes, unless they are in very many chunks.
+func (b *tlsBridge) reserveRecords(plaintextSize int) {
+	const overheadSize = 512
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.records = buffer.Grow(b.records, plaintextSize+overheadSize)
 }
 
 func (b *tlsBridge) takeRecords() []byte {
