@@ -36,3 +36,5 @@ Allocations per request in `GOGC=off go test ./internal/proxy/s3 -bench Benchmar
 | Sessions | 2.15 to 2.15 | 13.16 to 13.17 | 4.17 to 4.16 |
 
 The fractions are the setup of the connections. An unrelated commit between the first two rows added the allocation to PutTile.
+
+The first request of a session on a proxy verifies its token and compiles its policy, with 244 allocations for one statement. Later ones find the session in a cache of 32 MiB without an allocation (`BenchmarkGetSession`).
