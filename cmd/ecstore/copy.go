@@ -21,12 +21,14 @@ const copyProgressInterval = 30 * time.Second
 func newCopyCommand() *cobra.Command {
 	job := &bucketcopy.Job{}
 	var inventoryPath string
+	var maxDeleteCount int
 	command := &cobra.Command{
 		Use:   "copy SOURCE DESTINATION",
 		Short: "Copy a bucket or a Swift container with its metadata and tags",
 		Long: `Copy a bucket or a Swift container with its metadata and tags. A repeated run transfers only what differs.
 
-A location is http[s]://HOST[:PORT]/BUCKET[/PREFIX]. The source may also be swift:CONTAINER[/PREFIX].
+A location is http[s]://HOST[:PORT]/BUCKET[/PREFIX], and can name several proxies as HOST:PORT,HOST:PORT.
+The source may also be swift:CONTAINER[/PREFIX].
 
 The destination's credentials are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_DEFAULT_REGION. An S3 source has
 the same variables with the prefix SOURCE_, and Swift has those of its own client, OS_* or ST_*.
@@ -37,6 +39,15 @@ MinIO does not list the keys under "14/" if it also has an object "14". Name suc
 		RunE: func(command *cobra.Command, locations []string) error {
 			if job.Concurrency < 1 {
 				return fmt.Errorf("--concurrency is %d, and must be at least 1", job.Concurrency)
+			}
+			if command.Flags().Changed("max-delete") {
+				if maxDeleteCount < 0 || !job.DeleteExtraKeys {
+					return fmt.Errorf("--max-delete is %d, and needs --delete and a value of at least 0", maxDeleteCount)
+				}
+				job.MaxDeleteCount = &maxDeleteCount
+			}
+			if job.IsDryRun {
+				job.ReportChange = func(action, key string) { fmt.Fprintf(command.OutOrStdout(), "%s %q\n", action, key) }
 			}
 			if command.Flags().Changed("keys-from") {
 				inventory, err := bucketcopy.OpenInventory(inventoryPath)
@@ -54,6 +65,8 @@ MinIO does not list the keys under "14/" if it also has an object "14". Name suc
 	}
 	command.Flags().IntVar(&job.Concurrency, "concurrency", 64, "keys in progress at once")
 	command.Flags().BoolVar(&job.DeleteExtraKeys, "delete", false, "delete the destination's keys that the source lacks")
+	command.Flags().IntVar(&maxDeleteCount, "max-delete", 0, "with --delete, delete nothing and fail if more than `N` keys would be deleted")
+	command.Flags().BoolVar(&job.IsDryRun, "dry-run", false, "print the keys that differ, and write nothing")
 	command.Flags().StringVar(&inventoryPath, "keys-from", "", "also copy the keys in `FILE`, which has one whole key of the source on each line")
 	command.Flags().BoolVar(&job.TrustsListing, "trust-listing", false, "accept the listing of a MinIO source as complete")
 	return command
@@ -100,6 +113,9 @@ func runCopyJob(command *cobra.Command, job *bucketcopy.Job) error {
 		case <-ticks:
 			printCopySummary(command.ErrOrStderr(), job.GetSummary())
 		case err := <-result:
+			if job.IsDryRun {
+				fmt.Fprint(command.OutOrStdout(), "Nothing was written. A run would end with: ")
+			}
 			printCopySummary(command.OutOrStdout(), job.GetSummary())
 			for _, warning := range job.GetWarnings() {
 				fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)

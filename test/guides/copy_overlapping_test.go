@@ -31,12 +31,14 @@ func createOutdatedCopy(t *testing.T, cluster *devclustertest.Cluster, name stri
 func testCopyWithSeveralDelayedWrites(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createOutdatedCopy(t, cluster, "delayed-writes")
 	var writeCount atomic.Int32
-	location := startFilter(t, destination, func(_ http.ResponseWriter, r *http.Request) bool {
+	location := startFilter(t, destination, func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodPut && writeCount.Add(1) <= 3 {
 			source.putTaggedTile(1 + writeCount.Load())
-			requireCopy(t, source, destination, `1 re-tagged`)
+			output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), startFilter(t, destination, hideStamps))
+			assert.NoError(t, err, output)
+			assert.Contains(t, output, "1 re-tagged")
 		}
-		return false
+		return hideStamps(w, r)
 	})
 	output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), location)
 	require.NoError(t, err, output)
@@ -47,12 +49,12 @@ func testCopyOfAConstantlyChangingKey(t *testing.T, cluster *devclustertest.Clus
 	source, destination := createOutdatedCopy(t, cluster, "changing")
 	var writeCount atomic.Int32
 	for _, writeDelay := range []time.Duration{0, 2 * time.Second} {
-		location := startFilter(t, destination, func(_ http.ResponseWriter, r *http.Request) bool {
+		location := startFilter(t, destination, func(w http.ResponseWriter, r *http.Request) bool {
 			if r.Method == http.MethodPut {
 				source.putObject("tile", fmt.Append(nil, writeCount.Add(1)), s3.PutObjectInput{})
 				time.Sleep(writeDelay)
 			}
-			return false
+			return hideStamps(w, r)
 		})
 		output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), location)
 		require.Equal(t, writeDelay > 0, err != nil, output)
@@ -124,7 +126,7 @@ func testDelayedWriteOfASupersededRun(t *testing.T, cluster *devclustertest.Clus
 func testCopyKeepsAKeyThatIsDeletedDuringTheRun(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createOutdatedCopy(t, cluster, "deleted")
 	expected := destination.readObjects()
-	location := startInterceptor(t, source, matchMethod(http.MethodHead), func(http.ResponseWriter) bool {
+	location := startInterceptor(t, source, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/tile") }, func(http.ResponseWriter) bool {
 		source.deleteObject("tile")
 		return false
 	})

@@ -162,7 +162,8 @@ func testCopyBindsTheSourceETag(t *testing.T, cluster *devclustertest.Cluster) {
 	client := cluster.NewS3Client(0)
 	source, backup, second := createBucket(t, client, "etags"), createBucket(t, client, "etags-backup"), createBucket(t, client, "etags-second")
 	source.putMultipartObject("layer", []byte("original"))
-	requireCopy(t, source, backup, `^1 copied`)
+	output, err := runCopy(t, formatCopyCredentials(source, backup), source.formatLocation(), startFilter(t, backup, hideStamps))
+	require.NoError(t, err, output)
 	requireCopy(t, backup, source, `^0 copied .* 1 unchanged`)
 	requireCopy(t, backup, second, `^1 copied`)
 	requireCopy(t, source, second, `^0 copied .* 1 unchanged`)
@@ -231,7 +232,7 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 		},
 		"missed-by-listing": func(t *testing.T, source, destination bucket) [2]string {
 			return [2]string{startInterceptor(t, source, func(r *http.Request) bool {
-				return r.Method == http.MethodHead || strings.HasSuffix(r.URL.Path, "/other")
+				return strings.HasSuffix(r.URL.Path, "/tile") || strings.HasSuffix(r.URL.Path, "/other")
 			},
 				func(http.ResponseWriter) bool {
 					putRender(source, "render 3", "render=3")
@@ -239,9 +240,14 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 				}), destination.formatLocation()}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		run := func(t *testing.T, name string, usesStamps bool) {
 			t.Parallel()
-			source, destination := createBucket(t, cluster.NewS3Client(0), name), createBucket(t, cluster.NewS3Client(0), name+"-copy")
+			bucketName := fmt.Sprint(name, "-", usesStamps)
+			source, destination := createBucket(t, cluster.NewS3Client(0), bucketName), createBucket(t, cluster.NewS3Client(0), bucketName+"-copy")
+			if !usesStamps {
+				endpoint := strings.TrimSuffix(startFilter(t, destination, hideStamps), "/"+destination.name)
+				destination.client = cluster.NewS3Client(0, func(options *s3.Options) { options.BaseEndpoint = &endpoint })
+			}
 			source.putObject("other", nil, s3.PutObjectInput{})
 			requireCopy(t, source, destination, `^1 copied`)
 			putRender(destination, "render 1", "render=1")
@@ -254,7 +260,9 @@ func testCopyBesideChanges(t *testing.T, cluster *devclustertest.Cluster) {
 			require.NoError(t, err, output)
 			actual, expected := destination.readObjects()["tile"], source.readObjects()["tile"]
 			require.Equal(t, expected, actual, output)
-		})
+		}
+		t.Run(name+"-stamps", func(t *testing.T) { run(t, name, true) })
+		t.Run(name+"-etags", func(t *testing.T) { run(t, name, false) })
 	}
 }
 
@@ -305,7 +313,13 @@ func testCopyFromDivergentSwiftReplicas(t *testing.T, cluster *devclustertest.Cl
 func testCopyToAFullDestination(t *testing.T, cluster *devclustertest.Cluster) {
 	b := createBucket(t, cluster.NewS3Client(0), "full")
 	b.putObject("tile", []byte("tile"), s3.PutObjectInput{})
-	location := startInterceptor(t, b, matchMethod(http.MethodPut), answerStatus(http.StatusInsufficientStorage))
+	// With stamps, the identities of the buckets would replace the probe.
+	startFullDestination := func() string {
+		return startFilter(t, b, func(w http.ResponseWriter, r *http.Request) bool {
+			return hideStamps(w, r) || r.Method == http.MethodPut && strings.Contains(r.URL.Path, "probe") && answerStatus(http.StatusInsufficientStorage)(w)
+		})
+	}
+	location := startFullDestination()
 	output, err := runCopy(t, formatCopyCredentials(b, b), b.formatLocation(), location)
 	require.NoError(t, err, output)
 	require.Contains(t, output, "1 unchanged")
@@ -319,7 +333,7 @@ func testCopyToAFullDestination(t *testing.T, cluster *devclustertest.Cluster) {
 		}, func(w http.ResponseWriter) bool {
 			return !isSameStore && answerStatus(http.StatusNotFound)(w)
 		})
-		location = startInterceptor(t, b, matchMethod(http.MethodPut), answerStatus(http.StatusInsufficientStorage))
+		location = startFullDestination()
 		output, err = runCopy(t, formatCopyCredentials(b, b), source+"/monday/", location)
 		require.Equal(t, isSameStore, err != nil, output)
 	}

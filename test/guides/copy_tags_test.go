@@ -34,6 +34,9 @@ func testCopyUploadsLongTagsWithTheBytes(t *testing.T, cluster *devclustertest.C
 	source, destination := createBucket(t, cluster.NewS3Client(0), "long-tags"), createBucket(t, cluster.NewS3Client(0), "long-tags-copy")
 	for key, size := range map[string]int{"empty": 0, "tile": 4, "in-parts": 6 << 20} {
 		source.putObject(key, make([]byte, size), s3.PutObjectInput{ContentType: new("image/png")})
+		if key == "in-parts" {
+			source.putMultipartObject(key, make([]byte, size))
+		}
 		source.putLongTags(key, "東")
 	}
 	job := bucketcopy.Job{

@@ -76,8 +76,8 @@ func checkRepeatedCopies(t *testing.T, source, destination bucket) {
 
 	source.putMultipartObject("layer.tif", bytes.Repeat([]byte("layer 2"), 200_000))
 	source.putObject("empty", nil, s3.PutObjectInput{ContentType: new("text/plain"), Metadata: map[string]string{"added": "later"}})
-	source.putObject(unusualKeys[0], []byte(unusualKeys[0]), s3.PutObjectInput{Tagging: new("style=infrared")})
-	source.putObject(unusualKeys[1], []byte(unusualKeys[1]), s3.PutObjectInput{})
+	source.putTags(unusualKeys[0], types.Tag{Key: new("style"), Value: new("infrared")})
+	source.putTags(unusualKeys[1])
 	_, err := source.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &source.name, Key: &unusualKeys[2]})
 	require.NoError(t, err)
 	requireCopy(t, source, destination, `^2 copied .* 2 re-tagged, 4 unchanged, 0 deleted`)
@@ -127,7 +127,9 @@ func testMigrationFromSwift(t *testing.T, cluster *devclustertest.Cluster) {
 func testCopyInParts(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createBucket(t, cluster.NewS3Client(0), "whole"), createBucket(t, cluster.NewS3Client(0), "parts")
 	source.putObject("scene.tif", bytes.Repeat([]byte("seven b"), 1<<20), s3.PutObjectInput{Tagging: new("kind=scene"), Metadata: map[string]string{"band": "4"}})
-	openBucket := func(b bucket) *bucketcopy.Bucket { return openWithSmallParts(t, cluster, b.formatLocation()) }
+	openBucket := func(b bucket) *bucketcopy.Bucket {
+		return openWithSmallParts(t, cluster, startFilter(t, b, hideStamps))
+	}
 	for _, expected := range []bucketcopy.Summary{{Copied: 1, CopiedBytes: 7 << 20}, {Unchanged: 1}} {
 		job := bucketcopy.Job{Source: openBucket(source), Destination: openBucket(destination), Concurrency: 1, ReportFailure: func(_ string, err error) { t.Error(err) }}
 		require.NoError(t, job.Run(t.Context()))

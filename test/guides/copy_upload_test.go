@@ -29,7 +29,8 @@ func testCopyOfManyMetadataEntries(t *testing.T, cluster *devclustertest.Cluster
 	_, err := source.client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: &source.name, Key: &key,
 		CopySource: new(httpbinding.EscapePath("entries/"+key, false)), MetadataDirective: types.MetadataDirectiveReplace, Metadata: metadata})
 	require.NoError(t, err)
-	requireCopy(t, source, destination, `^1 copied`)
+	output, err := runCopy(t, formatCopyCredentials(source, destination), source.formatLocation(), startFilter(t, destination, hideStamps))
+	require.NoError(t, err, output)
 	requireCopy(t, source, destination, `^0 copied .* 1 unchanged`)
 	require.Equal(t, source.readObjects(), destination.readObjects())
 }
@@ -47,7 +48,7 @@ func testCopyDoesNotRetryAFullDestination(t *testing.T, cluster *devclustertest.
 
 func testCanceledCopyAbortsItsUpload(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createBucket(t, cluster.NewS3Client(0), "canceled"), createBucket(t, cluster.NewS3Client(0), "canceled-copy")
-	source.putObject("layer", make([]byte, 6<<20), s3.PutObjectInput{})
+	source.putMultipartObject("layer", make([]byte, 6<<20))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	location := startInterceptor(t, destination, matchMethod(http.MethodPut), func(http.ResponseWriter) bool {

@@ -14,10 +14,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 // startRelay returns the location of b behind a relay that lets editResponse change each response and its body.
+// The relay stands for another store, and so hides the support of stamps.
 func startRelay(t *testing.T, b bucket, editResponse func(response *http.Response, body string) string) (location string) {
 	target, err := url.Parse(*b.client.Options().BaseEndpoint)
 	require.NoError(t, err)
@@ -25,6 +27,7 @@ func startRelay(t *testing.T, b bucket, editResponse func(response *http.Respons
 	relay.Transport = &http.Transport{DisableCompression: true}
 	relay.ModifyResponse = func(response *http.Response) error {
 		defer response.Body.Close()
+		response.Header.Del(stamp.BucketHeader)
 		body, err := io.ReadAll(response.Body)
 		edited := []byte(editResponse(response, string(body)))
 		response.Body = io.NopCloser(bytes.NewReader(edited))

@@ -43,6 +43,8 @@ func TestGuides(t *testing.T) {
 		"swift-names": testCopyFromSwiftReplicaWithOldNames, "swift-headers": testCopyFromSwiftReplicaWithOldHeaders, "swift-type-conflict": testCopyFromSwiftWithContentTypeConflict,
 		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign, "long-tags": testCopyUploadsLongTagsWithTheBytes,
 		"superseded": testDelayedWriteOfASupersededRun, "deleted": testCopyKeepsAKeyThatIsDeletedDuringTheRun,
+		"dry-run": testDryRunAndDeletionLimit, "modified": testCopyRestoresMetadataThatWasChangedAtTheDestination,
+		"uneven-parts": testCopyKeepsTheETagOfUnevenParts, "unreadable-stamps": testCopyReplacesAndDeletesKeysWithUnreadableStamps,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/big"
 	"strings"
 
 	"ecstore/internal/protocol"
@@ -66,6 +67,17 @@ func GetStored(envelope protocol.Envelope, tagTimestamp protocol.MetadataTimesta
 
 // IsZero reports whether s is the zero Stamp.
 func (s Stamp) IsZero() bool { return s == Stamp{} }
+
+// HasContent is false for the stamp of a key that has neither an object nor a tombstone.
+func (s Stamp) HasContent() bool { return s.Content != feed.Sequencer{} }
+
+// GetSequencer returns the sequencer that an event of the state has.
+func (s Stamp) GetSequencer() (sequencer feed.Sequencer) {
+	tags := feed.NewSequencer(&protocol.StateID{Metadata: [protocol.TimestampCount]protocol.MetadataTimestamp{protocol.RegisterTags: s.Tags}})
+	sum := new(big.Int).SetBytes(s.Content[:])
+	sum.Add(sum, new(big.Int).SetBytes(tags[:])).FillBytes(sequencer[:])
+	return sequencer
+}
 
 // HasSameContent reports whether s and other differ at most in their tags.
 func (s Stamp) HasSameContent(other Stamp) bool {

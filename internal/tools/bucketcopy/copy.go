@@ -3,6 +3,7 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Source interface {
 // Summary counts the keys of one run by their outcome.
 type Summary struct {
 	Copied, Retagged, Unchanged, Deleted, Failed, CopiedBytes int64
+	// Extra counts the keys that the source lacks, and that were not deleted.
+	Extra int64
 	// FoundInventoryKeys and AbsentInventoryKeys count the inventory's keys that the source has and lacks.
 	FoundInventoryKeys, AbsentInventoryKeys int64
 }
@@ -62,6 +65,12 @@ type Job struct {
 	Concurrency int
 	// DeleteExtraKeys removes the destination's keys that the source lacks.
 	DeleteExtraKeys bool
+	// MaxDeleteCount, if not nil, makes the run delete nothing if the destination has more extra keys.
+	MaxDeleteCount *int
+	// IsDryRun omits every write. The Summary then counts the omitted ones.
+	IsDryRun bool
+	// ReportChange, if not nil, is called, one call at a time, with "copy", "tag" or "delete" for each key that differs.
+	ReportChange func(action, key string)
 	// Inventory, if not nil, names keys that are copied even if the source does not list them.
 	Inventory *Inventory
 	// TrustsListing says that the source lists all its keys, even if it is MinIO.
@@ -84,12 +93,22 @@ func (j *Job) GetSummary() Summary {
 	return j.summary
 }
 
-func (j *Job) addSummary(other Summary) {
+func (j *Job) recordResult(key string, other Summary) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	switch {
+	case j.ReportChange == nil:
+	case other.Copied > 0:
+		j.ReportChange("copy", key)
+	case other.Retagged > 0:
+		j.ReportChange("tag", key)
+	case other.Deleted > 0:
+		j.ReportChange("delete", key)
+	}
 	s := &j.summary
 	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
 	s.Deleted, s.CopiedBytes = s.Deleted+other.Deleted, s.CopiedBytes+other.CopiedBytes
+	s.Extra += other.Extra
 	s.FoundInventoryKeys += other.FoundInventoryKeys
 	s.AbsentInventoryKeys += other.AbsentInventoryKeys
 }
@@ -116,8 +135,8 @@ func (j *Job) Run(ctx context.Context) error {
 		return err
 	}
 	if j.DeleteExtraKeys {
-		if _, err := j.processKeys(ctx, destinationKeys, j.deleteExtraKey); err != nil {
-			return fmt.Errorf("list the destination: %w", err)
+		if err := j.deleteExtraKeys(ctx, destinationKeys); err != nil {
+			return err
 		}
 	}
 	if failedCount := j.GetSummary().Failed; failedCount > 0 {
@@ -126,22 +145,67 @@ func (j *Job) Run(ctx context.Context) error {
 	return nil
 }
 
+// deleteExtraKeys counts the extra keys before it deletes any, if there is a limit.
+func (j *Job) deleteExtraKeys(ctx context.Context, destinationKeys iter.Seq2[string, error]) error {
+	var extraKeys []string
+	extraCount := 0
+	if _, err := j.processKeys(ctx, destinationKeys, func(ctx context.Context, key string, timer *time.Timer) (Summary, error) {
+		result, err := j.examineDestinationKey(ctx, key, timer, j.MaxDeleteCount == nil)
+		if err == nil && result.Extra > 0 && j.MaxDeleteCount != nil {
+			j.mutex.Lock()
+			defer j.mutex.Unlock()
+			extraCount++
+			if extraCount <= *j.MaxDeleteCount {
+				extraKeys = append(extraKeys, key)
+			}
+		}
+		return result, err
+	}); err != nil {
+		return fmt.Errorf("list the destination: %w", err)
+	}
+	if extraCount > len(extraKeys) {
+		return fmt.Errorf("the source lacks %d keys of the destination, which exceeds --max-delete=%d, so nothing was deleted", extraCount, *j.MaxDeleteCount)
+	}
+	_, err := j.processKeys(ctx, func(yield func(string, error) bool) {
+		for _, key := range extraKeys {
+			if !yield(key, nil) {
+				return
+			}
+		}
+	}, func(ctx context.Context, key string, timer *time.Timer) (Summary, error) {
+		return j.examineDestinationKey(ctx, key, timer, true)
+	})
+	return err
+}
+
 // startRun checks the locations, and returns once the writes of earlier runs can no longer undo a comparison.
 func (j *Job) startRun(ctx context.Context) error {
 	startTime := time.Now()
-	if err := checkPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
+	if err := CheckPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
 		return err
 	}
 	if _, err := j.Destination.readFirstPage(ctx); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
 	if source, isBucket := j.Source.(*Bucket); isBucket {
-		if err := checkOverlap(ctx, source, j.Destination); err != nil {
+		sourceID, sourceError := source.probeIdentity(ctx)
+		destinationID, destinationError := j.Destination.probeIdentity(ctx)
+		if err := cmp.Or(sourceError, destinationError); err != nil {
+			return fmt.Errorf("identify the buckets: %w", err)
+		}
+		hasIdentities := sourceID != "" && destinationID != ""
+		if err := checkOverlap(ctx, source, j.Destination, hasIdentities && sourceID == destinationID, !hasIdentities && !j.IsDryRun); err != nil {
 			return err
+		}
+		if hasIdentities {
+			j.EnableStamps()
 		}
 		if err := j.checkListing(ctx, source); err != nil {
 			return err
 		}
+	}
+	if j.IsDryRun {
+		return nil
 	}
 	fenceDelay, err := j.Destination.registerRun(ctx)
 	if err != nil {
@@ -155,9 +219,9 @@ func (j *Job) startRun(ctx context.Context) error {
 	}
 }
 
-// checkPrefixes refuses to replace a prefix that ends within a path segment: the destination "monday" would
+// CheckPrefixes refuses to replace a prefix that ends within a path segment: the destination "monday" would
 // receive "monday0/0/0.png", and its extra keys would include those under "monday2/".
-func checkPrefixes(source, destination string) error {
+func CheckPrefixes(source, destination string) error {
 	isDirectory := func(prefix string) bool { return prefix == "" || strings.HasSuffix(prefix, "/") }
 	if source != destination && !(isDirectory(source) && isDirectory(destination)) {
 		return fmt.Errorf("the prefixes %q and %q differ, so they must both be empty or end with a slash", source, destination)
@@ -232,7 +296,7 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 				result, err = operation(ctx, key, timer)
 				return err
 			}); err == nil {
-				j.addSummary(result)
+				j.recordResult(key, result)
 			} else {
 				j.mutex.Lock()
 				defer j.mutex.Unlock()
@@ -247,15 +311,19 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 
 func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Timer) error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		timer := time.AfterFunc(requestTimeout, cancel)
-		defer timer.Stop()
-		err := attempt(ctx, timer)
-		if isPermanent(err) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMalformedKey) {
+		err := runAttempt(ctx, attempt)
+		if isPermanent(err) || errors.Is(err, errSourceIsOlder) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMalformedKey) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err
 	}, backoff.WithMaxTries(maxAttempts), backoff.WithMaxElapsedTime(0))
 	return err
+}
+
+func runAttempt(ctx context.Context, attempt func(context.Context, *time.Timer) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(requestTimeout, cancel)
+	defer timer.Stop()
+	return attempt(ctx, timer)
 }

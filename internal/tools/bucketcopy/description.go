@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"ecstore/internal/protocol/stamp"
 )
 
 const (
@@ -30,6 +32,8 @@ type description struct {
 	isStaticLargeObject bool
 	// headers has the standard headers and the metadata, by their canonical S3 names.
 	headers, tags map[string]string
+	// stamp is that of the state, and storedStamp the one with which it was written. They are also set with errNotFound, and only if the Bucket uses stamps.
+	stamp, storedStamp stamp.Stamp
 }
 
 // parseDescription reads a response to GET or HEAD whose metadata names start with responseMetadataPrefix.

@@ -21,18 +21,21 @@ func (j *Job) copyKey(ctx context.Context, key string, timer *time.Timer) (Summa
 		}
 	}
 	// Only the pass that examines every key of the destination verifies.
-	update := keyUpdate{Job: j, key: key, timer: timer, needsVerification: !j.DeleteExtraKeys}
+	update := keyUpdate{Job: j, key: key, timer: timer, needsVerification: !j.DeleteExtraKeys || j.IsDryRun}
 	return update.updateKey(ctx)
 }
 
-// deleteExtraKey also updates a key that the source has, because its listing may have missed that key.
-func (j *Job) deleteExtraKey(ctx context.Context, key string, timer *time.Timer) (Summary, error) {
+// examineDestinationKey also updates a key that the source has, because its listing may have missed that key.
+func (j *Job) examineDestinationKey(ctx context.Context, key string, timer *time.Timer, mayDelete bool) (Summary, error) {
 	if j.Source.getPrefix()+key == "" {
 		return Summary{}, nil // The directory marker of the destination's prefix corresponds to the source's root.
 	}
-	update := keyUpdate{Job: j, key: key, timer: timer, mayDelete: true, needsVerification: true}
+	update := keyUpdate{Job: j, key: key, timer: timer, mayDelete: mayDelete, needsVerification: !j.IsDryRun}
 	result, err := update.updateKey(ctx)
 	result.Unchanged = 0
+	if j.IsDryRun {
+		result.Copied, result.CopiedBytes, result.Retagged = 0, 0, 0 // The first pass has counted the same difference.
+	}
 	return result, err
 }
 
@@ -42,24 +45,37 @@ type keyUpdate struct {
 	key                          string
 	timer                        *time.Timer
 	mayDelete, needsVerification bool
+	// copiesTombstones permits a deletion without mayDelete, if the source has the tombstone of the key.
+	copiesTombstones bool
 	// isInSource says that a comparison has found the key in the source.
 	isInSource bool
 	// written has the ETags, headers and tags that the last write has given the destination. It is empty after a delete.
 	written    description
 	writeCount int
-	// writeDuration is the time from the read of the source to the end of the last write.
+	// readTime is the start of the last read of the source, and writeDuration the time from that to the end of the last write.
+	readTime      time.Time
 	writeDuration time.Duration
 }
 
 // updateKey ends with a comparison that needs no write, and returns the outcome of the first comparison.
 func (u *keyUpdate) updateKey(ctx context.Context) (Summary, error) {
-	if createdAt, isTemporary := parseTemporaryKey(u.key); isTemporary {
+	if createdAt, isTemporary := parseTemporaryKey(u.key); isTemporary && u.IsDryRun {
+		return Summary{}, nil
+	} else if isTemporary {
 		return Summary{}, u.Destination.collectTemporaryKey(ctx, u.key, createdAt)
 	}
-	result, err := u.applyDifference(ctx)
+	compareKey := u.applyDifference
+	// The source refuses to read a key that is too long under its prefix, and so gives no stamp for it.
+	if u.Destination.usesStamps && len(u.Source.getPrefix())+len(u.key) <= maxKeyLength {
+		compareKey = u.compareStamped
+	}
+	result, err := compareKey(ctx)
 	for comparisonCount := 1; err == nil && u.writeCount == comparisonCount; comparisonCount++ {
+		if comparisonCount > maxAttempts {
+			return result, errUnconfirmed
+		}
 		u.timer.Reset(requestTimeout)
-		_, err = u.applyDifference(ctx)
+		_, err = compareKey(ctx)
 	}
 	return result, err
 }
@@ -84,44 +100,31 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 		return result, nil
 	}
 	write := destinationWrite{Bucket: u.Destination, key: u.key, presentETag: present.etag, fence: u.Destination.getFence()}
-	var original description
-	readTime := time.Now()
-	err = nil
-	if exists {
-		original, err = u.Source.describeObject(ctx, u.key)
-	}
-	isCopy := err == nil && exists && present.isCopyOf(original)
-	if isCopy && u.needsVerification {
-		if isCopy, err = u.Destination.isReadable(ctx, u.key, present.size, u.timer); err != nil {
-			return result, fmt.Errorf("destination: %w", err)
-		}
-	}
-	u.needsVerification = false
-	var body io.ReadCloser
-	if err == nil && !isCopy {
-		readTime = time.Now()
-		original, body, err = u.Source.openObject(ctx, u.key, u.timer)
-		if err == nil {
-			defer body.Close()
-		}
+	original, body, isCopy, err := u.readOriginal(ctx, present, exists)
+	if body != nil {
+		defer body.Close()
 	}
 	// A key of the destination can exceed the source's limit under the source's prefix.
 	isTooLong := len(u.Source.getPrefix())+len(u.key) > maxKeyLength && getStatusCode(err) == http.StatusBadRequest
 	isAbsent := isTooLong || errors.Is(err, errNotFound)
-	u.isInSource = u.isInSource || err == nil
 	switch {
 	case isAbsent:
 		err = nil
 		if !isTooLong {
 			err = u.requireUnlisted(ctx, u.key)
 		}
-		if err != nil || !exists || !u.mayDelete {
+		if err != nil || !exists {
 			return result, err
+		} else if !u.mayDelete {
+			return Summary{Extra: 1}, nil
 		}
 	case err != nil:
-		return result, fmt.Errorf("source: %w", err)
+		return result, err
 	case isCopy && maps.Equal(present.tags, original.tags):
 		return Summary{Unchanged: 1}, nil
+	}
+	if u.IsDryRun {
+		return planWrite(isAbsent, isCopy, original), nil
 	}
 	if u.writeCount == maxAttempts {
 		return result, errUnconfirmed
@@ -140,15 +143,59 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 		u.written = description{sourceETag: original.etag, headers: original.headers, tags: original.tags}
 		u.written.etag, err = write.putObject(ctx, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
 	}
+	if err != nil {
+		return result, u.translateWriteError(ctx, err)
+	}
+	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+	u.writeCount, u.writeDuration = u.writeCount+1, max(time.Since(u.readTime), time.Since(u.readTime.Round(0)))
+	return result, nil
+}
+
+// readOriginal reads the source, and opens its body unless present is a readable copy of it. present is valid if exists is set.
+func (u *keyUpdate) readOriginal(ctx context.Context, present description, exists bool) (original description, body io.ReadCloser, isCopy bool, err error) {
+	u.readTime = time.Now()
+	if exists || u.IsDryRun {
+		original, err = u.Source.describeObject(ctx, u.key)
+	}
+	isCopy = err == nil && exists && present.isCopyOf(original)
+	if isCopy && u.needsVerification {
+		isCopy, err = u.Destination.isReadable(ctx, u.key, present.size, u.timer)
+		if err != nil {
+			return original, nil, false, fmt.Errorf("destination: %w", err)
+		}
+	}
+	u.needsVerification = false
+	if err == nil && !isCopy && !u.IsDryRun {
+		u.readTime = time.Now()
+		original, body, err = u.Source.openObject(ctx, u.key, u.timer)
+	}
+	if err != nil {
+		return original, nil, false, fmt.Errorf("source: %w", err)
+	}
+	u.isInSource = true
+	return original, body, isCopy, nil
+}
+
+// planWrite returns the outcome of the write that a dry run omits.
+func planWrite(isDeletion, hasOnlyTags bool, original description) Summary {
+	switch {
+	case isDeletion:
+		return Summary{Deleted: 1}
+	case hasOnlyTags:
+		return Summary{Retagged: 1}
+	}
+	return Summary{Copied: 1, CopiedBytes: original.size}
+}
+
+// translateWriteError returns nil for nil.
+func (u *keyUpdate) translateWriteError(ctx context.Context, err error) error {
 	if getErrorCode(err) == supersededCode {
 		err = u.Destination.adoptNewestToken(ctx)
 	}
 	if err != nil {
-		return result, fmt.Errorf("destination: %w", translateConflict(err))
+		return fmt.Errorf("destination: %w", translateConflict(err))
 	}
-	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
-	u.writeCount, u.writeDuration = u.writeCount+1, max(time.Since(readTime), time.Since(readTime.Round(0)))
-	return result, nil
+	return nil
 }
 
 // requireUnlisted confirms a 404 of the source. Swift also answers 404 while an object's replicas are unreachable, and S3

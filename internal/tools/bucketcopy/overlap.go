@@ -15,14 +15,14 @@ import (
 const probeName = "ecstore-copy-probe-"
 
 // checkOverlap refuses locations to both of which a key can belong. One store has many endpoints, so for equal or nested
-// prefixes of one bucket name it writes an empty object to the destination, and looks for it in the source.
-func checkOverlap(ctx context.Context, source, destination *Bucket) error {
+// prefixes of one bucket name it writes an empty object to the destination, and looks for it in the source, if mayProbe is set.
+func checkOverlap(ctx context.Context, source, destination *Bucket, isSameBucket, mayProbe bool) error {
 	innerPrefix := max(source.prefix, destination.prefix)
 	if source.name != destination.name || !strings.HasPrefix(innerPrefix, min(source.prefix, destination.prefix)) {
 		return nil
 	}
-	overlaps := *source.client.Options().BaseEndpoint == *destination.client.Options().BaseEndpoint
-	if !overlaps {
+	overlaps := source.endpoints.endpoints[0].bucketURL == destination.endpoints.endpoints[0].bucketURL || isSameBucket
+	if !overlaps && mayProbe {
 		key := innerPrefix + probeName + rand.Text()
 		if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 			overlaps, err = probeOverlap(ctx, source, destination, key)

@@ -1,6 +1,7 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,16 +21,26 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/tools/location"
 )
 
 // defaultPartSize fits the largest object, 5 TiB, into S3's 10,000 parts. Parts are streamed, not buffered.
 const defaultPartSize = 1 << 30
 
+const maxPartCount, maxConcurrentPartReads = 10_000, 16
+
 // Bucket is the keys of an S3 bucket that start with a prefix.
 type Bucket struct {
 	client       *s3.Client
+	endpoints    *endpointSet
 	name, prefix string
-	// PartSize is also the size above which an object is uploaded in parts.
+	// usesStamps says that reads return stamps, and that writes have them.
+	usesStamps bool
+	// PartSize is also the size above which an object is uploaded in parts. A write with a stamp keeps the parts of the source instead.
 	PartSize int64
 	// runToken is nil unless the bucket is a destination with which registerRun has registered.
 	runToken atomic.Pointer[string]
@@ -42,24 +54,25 @@ func newTransport() *http.Transport {
 	return transport
 }
 
-// OpenBucket takes a location of the form http[s]://HOST[:PORT]/BUCKET[/PREFIX]. The prefix is not percent-decoded.
-func OpenBucket(location, region string, credentials aws.Credentials) (*Bucket, error) {
-	scheme, rest, _ := strings.Cut(location, "://")
-	host, path, _ := strings.Cut(rest, "/")
-	name, prefix, _ := strings.Cut(path, "/")
-	if (scheme != "http" && scheme != "https") || host == "" || name == "" {
-		return nil, fmt.Errorf("%q is not of the form http[s]://HOST[:PORT]/BUCKET[/PREFIX]", location)
+// OpenBucket takes the text of a location.Location.
+func OpenBucket(text, region string, credentials aws.Credentials) (*Bucket, error) {
+	parsed, err := location.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := &endpointSet{transport: newTransport()}
+	for _, base := range parsed.Endpoints {
+		base.Path = "/" + parsed.Bucket
+		endpoints.endpoints = append(endpoints.endpoints, &endpoint{bucketURL: base})
 	}
 	client := s3.New(s3.Options{
-		BaseEndpoint: aws.String(scheme + "://" + host), Region: region, UsePathStyle: true,
+		EndpointResolverV2: endpoints, HTTPClient: endpoints, Region: region, UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
-		// net/http would follow a 301 or 302 of a PUT with a GET, whose success the SDK would report.
-		HTTPClient: &http.Client{Transport: newTransport(), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		// A streamed body cannot be sent again, so Job retries the whole key.
 		Retryer:    aws.NopRetryer{},
 		APIOptions: []func(*middleware.Stack) error{saveResponseHeader},
 	})
-	return &Bucket{client: client, name: name, prefix: prefix, PartSize: defaultPartSize}, nil
+	return &Bucket{client: client, endpoints: endpoints, name: parsed.Bucket, prefix: parsed.Prefix, PartSize: defaultPartSize}, nil
 }
 
 func getErrorCode(err error) string {
@@ -98,7 +111,7 @@ func translateNotFound(err error) error {
 
 // translateConflict makes the failed condition of a write retryable.
 func translateConflict(err error) error {
-	if status := getStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusConflict || getErrorCode(err) == "NoSuchKey" {
+	if status := getStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusConflict || getErrorCode(err) == "NoSuchKey" || getErrorCode(err) == s3err.StampRefused.Name {
 		return errChanged
 	}
 	return err
@@ -119,10 +132,16 @@ func (b *Bucket) readFirstPage(ctx context.Context) (page *s3.ListObjectsV2Outpu
 func (b *Bucket) getPrefix() string { return b.prefix }
 
 func (b *Bucket) listKeys(ctx context.Context, keyPrefix string, pageSize int) iter.Seq2[string, error] {
+	return b.listKeysAfter(ctx, keyPrefix, "", pageSize)
+}
+
+func (b *Bucket) listKeysAfter(ctx context.Context, keyPrefix, startAfter string, pageSize int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{
-			Bucket: &b.name, Prefix: b.formatKey(keyPrefix), MaxKeys: new(int32(pageSize)), EncodingType: types.EncodingTypeUrl,
-		})
+		input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.formatKey(keyPrefix), MaxKeys: new(int32(pageSize)), EncodingType: types.EncodingTypeUrl}
+		if startAfter != "" {
+			input.StartAfter = b.formatKey(startAfter)
+		}
+		pages := s3.NewListObjectsV2Paginator(b.client, input)
 		for pages.HasMorePages() {
 			var page *s3.ListObjectsV2Output
 			if err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
@@ -152,11 +171,55 @@ func (b *Bucket) listKeys(ctx context.Context, keyPrefix string, pageSize int) i
 var requestTags = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Tagging-Directive", "ACCESS"))
 
 func (b *Bucket) describeObject(ctx context.Context, key string) (description, error) {
-	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
+	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags, b.requestStamps)
 	if err != nil {
-		return description{}, translateNotFound(err)
+		return b.describeFailure(err)
 	}
 	return b.readDescription(ctx, key, output.ResultMetadata)
+}
+
+func (b *Bucket) requestStamps(options *s3.Options) {
+	if b.usesStamps {
+		addQuery(url.Values{stamp.ReadSubresource: {""}})(options)
+	}
+}
+
+// describeFailure returns the stamps of an absent key with errNotFound.
+func (b *Bucket) describeFailure(err error) (d description, _ error) {
+	refusal, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	if b.usesStamps && hasResponse && refusal.HTTPStatusCode() == http.StatusNotFound {
+		err := d.parseStamps(refusal.Response.Header)
+		return d, cmp.Or(err, errNotFound)
+	}
+	return d, translateNotFound(err)
+}
+
+// readPartSizes returns nil unless a multipart upload has created the object that d describes.
+func (b *Bucket) readPartSizes(ctx context.Context, key string, d description, timer *time.Timer) ([]int64, error) {
+	_, countText, isMultipart := strings.Cut(d.etag, "-")
+	if !isMultipart {
+		return nil, nil
+	}
+	partCount, err := strconv.Atoi(countText)
+	if err != nil || partCount < 1 || partCount > maxPartCount {
+		return nil, fmt.Errorf("the ETag %q has no count of parts", d.etag)
+	}
+	sizes := make([]int64, partCount)
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentPartReads)
+	for index := range sizes {
+		reads.Go(func() error {
+			timer.Reset(requestTimeout)
+			part, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key), PartNumber: new(int32(index + 1)), IfMatch: new(`"` + d.etag + `"`)})
+			if err == nil {
+				sizes[index] = aws.ToInt64(part.ContentLength)
+			} else if getStatusCode(err) == http.StatusNotFound {
+				return errChanged
+			}
+			return translateConflict(err)
+		})
+	}
+	return sizes, reads.Wait()
 }
 
 func isEcstoreResponse(header http.Header) bool {
@@ -164,15 +227,17 @@ func isEcstoreResponse(header http.Header) bool {
 }
 
 func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (description, io.ReadCloser, error) {
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags, b.requestStamps)
 	if err != nil {
-		return description{}, nil, translateNotFound(err)
+		d, err := b.describeFailure(err)
+		return d, nil, err
 	}
 	d, err := b.readDescription(ctx, key, output.ResultMetadata)
 	if err != nil {
 		output.Body.Close()
+		return d, nil, err
 	}
-	return d, output.Body, err
+	return d, output.Body, nil
 }
 
 // editRequest returns an option that calls edit before the request is signed.
@@ -185,6 +250,14 @@ func editRequest(name string, edit func(*smithyhttp.Request) error) func(*s3.Opt
 				}
 				return next.HandleBuild(ctx, input)
 			}), middleware.After)
+	})
+}
+
+// addQuery returns an option that appends parameters to the query of a request.
+func addQuery(parameters url.Values) func(*s3.Options) {
+	return editRequest("AddQuery", func(request *smithyhttp.Request) error {
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+parameters.Encode(), "&")
+		return nil
 	})
 }
 
@@ -209,6 +282,9 @@ func getResponseHeader(result middleware.Metadata) http.Header {
 func (b *Bucket) readDescription(ctx context.Context, key string, result middleware.Metadata) (description, error) {
 	header := getResponseHeader(result)
 	d, err := parseDescription(header, metadataPrefix)
+	if err == nil && b.usesStamps {
+		err = d.parseStamps(header)
+	}
 	if err != nil {
 		return d, err
 	}

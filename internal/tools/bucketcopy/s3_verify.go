@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // verifiedRangeLength is the most that ecstore verifies in one request.
@@ -16,12 +16,7 @@ const verifiedRangeLength = 16 << 20
 
 // requestVerification makes ecstore read a range from its storage servers, and answer without the bytes.
 // Other stores ignore the parameter, and send them.
-var requestVerification = editRequest("RequestVerification", func(request *smithyhttp.Request) error {
-	query := request.URL.Query()
-	query.Set("x-ecstore-verify", "true")
-	request.URL.RawQuery = query.Encode()
-	return nil
-})
+var requestVerification = addQuery(url.Values{"x-ecstore-verify": {"true"}})
 
 // isReadable reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments.
 func (b *Bucket) isReadable(ctx context.Context, key string, size int64, timer *time.Timer) (bool, error) {

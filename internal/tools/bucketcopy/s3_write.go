@@ -19,6 +19,8 @@ import (
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"ecstore/internal/protocol/stamp"
 )
 
 // destinationWrite is one change of a key of the destination.
@@ -29,6 +31,25 @@ type destinationWrite struct {
 	presentETag string
 	// fence is the result of a call of getFence that has preceded the read of the source.
 	fence func(*s3.Options)
+	// stamp, unless it is zero, takes the place of presentETag. replaces is the value of stamp.ReplacesParameter, or empty.
+	stamp    stamp.Stamp
+	replaces string
+	// partSizes, with a stamp, has the parts of the source's object. The copy then has its ETag.
+	partSizes []int64
+}
+
+func (w destinationWrite) addStamp(options *s3.Options) {
+	if !w.stamp.IsZero() {
+		addQuery(w.formatStampQuery())(options)
+	}
+}
+
+// addCondition is the option of the request that replaces the object.
+func (w destinationWrite) addCondition(options *s3.Options) {
+	if w.stamp.IsZero() {
+		requireETag(w.presentETag)(options)
+	}
+	w.addStamp(options)
 }
 
 func (w destinationWrite) putTags(ctx context.Context, tags map[string]string) error {
@@ -36,12 +57,12 @@ func (w destinationWrite) putTags(ctx context.Context, tags map[string]string) e
 	for name, value := range tags {
 		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
 	}
-	_, err := w.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &w.name, Key: w.formatKey(w.key), Tagging: tagging}, w.fence)
+	_, err := w.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &w.name, Key: w.formatKey(w.key), Tagging: tagging}, w.addStamp, w.fence)
 	return err
 }
 
 func (w destinationWrite) deleteObject(ctx context.Context) error {
-	_, err := w.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &w.name, Key: w.formatKey(w.key)}, requireETag(w.presentETag), w.fence)
+	_, err := w.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &w.name, Key: w.formatKey(w.key)}, w.addCondition, w.fence)
 	return err
 }
 
@@ -89,7 +110,7 @@ func (w destinationWrite) putObject(ctx context.Context, original description, b
 	switch {
 	case !original.hasLongTags():
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
-	case w.runToken.Load() != nil: // A store that registers runs also accepts tags in the body.
+	case w.usesStamps || w.runToken.Load() != nil: // A store that has either also accepts tags in the body.
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInBody(original.tags))
 	case original.size <= maxCopyObjectSize:
 		etag, err = w.uploadThroughTemporaryKey(ctx, original, body)
@@ -97,16 +118,19 @@ func (w destinationWrite) putObject(ctx context.Context, original description, b
 		// No other request publishes such an object with its tags, so the key fails if the store refuses the head.
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
 	}
-	if err != nil {
-		return "", err
-	}
 	etag = strings.Trim(etag, `"`)
+	if err != nil || !w.stamp.IsZero() {
+		return etag, err
+	}
 	return etag, w.recordSourceETag(ctx, etag, original)
 }
 
 // uploadObject applies the option tags to the request that creates the object or its multipart upload.
 func (w destinationWrite) uploadObject(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, _ error) {
-	if original.size > w.PartSize {
+	for offset := int64(0); w.stamp.IsZero() && original.size > w.PartSize && offset < original.size; offset += w.PartSize {
+		w.partSizes = append(w.partSizes, min(w.PartSize, original.size-offset))
+	}
+	if len(w.partSizes) > 0 {
 		return w.uploadInParts(ctx, original, body, tags)
 	}
 	return w.uploadWhole(ctx, original, body, tags)
@@ -124,7 +148,7 @@ func (w destinationWrite) uploadWhole(ctx context.Context, original description,
 	if original.md5 != nil {
 		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(original.md5))
 	}
-	output, err := w.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, requireETag(w.presentETag), w.fence)
+	output, err := w.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, w.addCondition, w.fence)
 	if err != nil {
 		return "", err
 	}
@@ -151,8 +175,8 @@ func (w destinationWrite) uploadInParts(ctx context.Context, original descriptio
 		body = io.TeeReader(body, digest)
 	}
 	var completed types.CompletedMultipartUpload
-	for offset := int64(0); offset < original.size; offset += w.PartSize {
-		partNumber, length := int32(len(completed.Parts)+1), min(w.PartSize, original.size-offset)
+	for index, length := range w.partSizes {
+		partNumber := int32(index + 1)
 		part, err := w.client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, PartNumber: &partNumber,
 			Body: io.LimitReader(body, length), ContentLength: &length,
@@ -167,7 +191,7 @@ func (w destinationWrite) uploadInParts(ctx context.Context, original descriptio
 	}
 	output, err := w.client.CompleteMultipartUpload(ctx,
 		&s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, MultipartUpload: &completed},
-		requireETag(w.presentETag), w.fence)
+		w.addCondition, w.fence)
 	if err != nil {
 		return "", err
 	}

@@ -73,7 +73,10 @@ func (j *Job) copyInventoryKey(ctx context.Context, key string, timer *time.Time
 	}
 	update := keyUpdate{Job: j, key: key, timer: timer}
 	result, err := update.updateKey(ctx)
-	result.Unchanged = 0
+	result.Unchanged, result.Extra = 0, 0
+	if j.IsDryRun && result != (Summary{}) && errors.Is(j.requireUnlisted(ctx, key), errUnservedKey) {
+		result = Summary{} // The pass over the listing has counted the same difference.
+	}
 	switch wholeKey := j.Source.getPrefix() + key; {
 	case err != nil || !isDataKey(key):
 	case update.isInSource:

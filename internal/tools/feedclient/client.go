@@ -17,7 +17,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +25,7 @@ import (
 
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
+	"ecstore/internal/tools/location"
 )
 
 const (
@@ -48,17 +48,14 @@ type Client struct {
 	endpointIndex atomic.Uint32
 }
 
-// Open takes a location of the form http[s]://HOST[:PORT][,HOST[:PORT]...]/BUCKET[/PREFIX]. The prefix is not percent-decoded.
-func Open(location, region string, credentials aws.Credentials) (*Client, error) {
-	scheme, rest, _ := strings.Cut(location, "://")
-	hosts, path, _ := strings.Cut(rest, "/")
-	c := &Client{Region: region, credentials: credentials, signer: v4.NewSigner()}
-	c.Bucket, c.Prefix, _ = strings.Cut(path, "/")
-	for host := range strings.SplitSeq(hosts, ",") {
-		endpoint, err := url.Parse(scheme + "://" + host)
-		if err != nil || (scheme != "http" && scheme != "https") || host == "" || endpoint.Host != host || c.Bucket == "" {
-			return nil, fmt.Errorf("%q is not of the form http[s]://HOST[:PORT][,HOST[:PORT]...]/BUCKET[/PREFIX]", location)
-		}
+// Open takes the text of a location.Location.
+func Open(text, region string, credentials aws.Credentials) (*Client, error) {
+	parsed, err := location.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{Bucket: parsed.Bucket, Prefix: parsed.Prefix, Region: region, credentials: credentials, signer: v4.NewSigner()}
+	for _, endpoint := range parsed.Endpoints {
 		c.endpoints = append(c.endpoints, endpoint.String())
 	}
 	// net/http would follow a redirect of a PUT with a GET, and report its success.

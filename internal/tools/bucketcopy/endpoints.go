@@ -1,0 +1,67 @@
+package bucketcopy
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/auth"
+	smithyendpoints "github.com/aws/smithy-go/endpoints"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// endpointPause is how long an endpoint is avoided after a request has got no response from it.
+const endpointPause = 5 * time.Second
+
+// buildSigningProperties selects the variant of Signature Version 4 that S3 uses, which encodes the path only once.
+// The SDK modifies the result, so requests cannot share it.
+func buildSigningProperties() (properties smithy.Properties) {
+	option := &auth.Option{SchemeID: auth.SchemeIDSigV4}
+	smithyhttp.SetDisableDoubleEncoding(&option.SignerProperties, true)
+	auth.SetAuthOptions(&properties, []*auth.Option{option})
+	return properties
+}
+
+// endpointSet spreads the requests of a Bucket over the proxies of one cluster. It is the SDK's resolver and its HTTP client.
+type endpointSet struct {
+	// transport follows no redirect. An http.Client would follow a 301 or 302 of a PUT with a GET, whose success the SDK would report.
+	transport    *http.Transport
+	endpoints    []*endpoint
+	requestCount atomic.Uint64
+}
+
+type endpoint struct {
+	bucketURL url.URL
+	// avoidedUntil is in Unix nanoseconds.
+	avoidedUntil atomic.Int64
+}
+
+// ResolveEndpoint implements s3.EndpointResolverV2.
+func (s *endpointSet) ResolveEndpoint(context.Context, s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
+	now := time.Now().UnixNano()
+	var chosen *endpoint
+	for range s.endpoints {
+		chosen = s.endpoints[s.requestCount.Add(1)%uint64(len(s.endpoints))]
+		if chosen.avoidedUntil.Load() < now {
+			break
+		}
+	}
+	return smithyendpoints.Endpoint{URI: chosen.bucketURL, Properties: buildSigningProperties()}, nil
+}
+
+// Do implements s3.HTTPClient.
+func (s *endpointSet) Do(request *http.Request) (*http.Response, error) {
+	response, err := s.transport.RoundTrip(request)
+	if err != nil {
+		for _, failed := range s.endpoints {
+			if failed.bucketURL.Host == request.URL.Host {
+				failed.avoidedUntil.Store(time.Now().Add(endpointPause).UnixNano())
+			}
+		}
+	}
+	return response, err
+}

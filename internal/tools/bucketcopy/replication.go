@@ -1,0 +1,102 @@
+package bucketcopy
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ecstore/internal/protocol/stamp"
+)
+
+// The methods in this file serve a caller that chooses the keys and the retries itself, in place of Run. They need EnableStamps.
+
+// Change is what a change feed has reported about a key.
+type Change struct {
+	Key         string
+	HasOnlyTags bool
+	// Copied is an earlier result of CopyChange for the key, or zero.
+	Copied stamp.Stamp
+}
+
+// CopyChange makes one attempt to copy the current state of a key, which can be a deletion. It returns a stamp that the
+// destination has reached, or zero.
+func (j *Job) CopyChange(ctx context.Context, change Change) (copied stamp.Stamp, _ error) {
+	err := j.attemptKey(ctx, change.Key, func(ctx context.Context, u *keyUpdate) (result Summary, err error) {
+		result, copied, err = u.copyChange(ctx, change)
+		if errors.Is(err, errChanged) {
+			u.mayDelete, copied = true, stamp.Stamp{}
+			return u.updateKey(ctx)
+		}
+		return result, err
+	})
+	return copied, err
+}
+
+// CompareKey makes one attempt to make the destination's key equal to the source's. Unless mayDelete is set, it deletes the key
+// only if the source has a tombstone, because a source that has lost an object has none.
+func (j *Job) CompareKey(ctx context.Context, key string, mayDelete bool) error {
+	return j.attemptKey(ctx, key, func(ctx context.Context, u *keyUpdate) (Summary, error) {
+		u.mayDelete, u.copiesTombstones = mayDelete, true
+		return u.updateKey(ctx)
+	})
+}
+
+func (j *Job) attemptKey(ctx context.Context, key string, attempt func(context.Context, *keyUpdate) (Summary, error)) error {
+	if j.Destination.prefix+key == "" || j.Source.getPrefix()+key == "" {
+		return nil // The root of a bucket has no key.
+	}
+	return runAttempt(ctx, func(ctx context.Context, timer *time.Timer) error {
+		result, err := attempt(ctx, &keyUpdate{Job: j, key: key, timer: timer})
+		if err == nil {
+			j.recordResult(key, result)
+		}
+		return err
+	})
+}
+
+// ListKeys yields the keys after startAfter that either bucket has, in order. It ends at the first error of either listing.
+func (j *Job) ListKeys(ctx context.Context, startAfter string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		var destinationError error
+		destinationKeys := func(yield func(string, error) bool) {
+			for key, err := range j.Destination.listKeysAfter(ctx, "", startAfter, listingPageSize) {
+				destinationError = err
+				if !yield(key, err) {
+					return
+				}
+			}
+		}
+		for key, err := range j.mergeKeys(j.Source.(*Bucket).listKeysAfter(ctx, "", startAfter, listingPageSize), destinationKeys) {
+			err = errors.Join(err, destinationError)
+			if !yield(key, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// IsEmpty reports whether b has no key.
+func (b *Bucket) IsEmpty(ctx context.Context) (bool, error) {
+	page, err := b.readFirstPage(ctx)
+	return err == nil && len(page.Contents) == 0, err
+}
+
+// GetClient returns the client for the calls on the bucket itself.
+func (b *Bucket) GetClient() *s3.Client { return b.client }
+
+// SetResponseTimeout limits the wait for the head of a response. It must precede the first request.
+func (b *Bucket) SetResponseTimeout(timeout time.Duration) {
+	b.endpoints.transport.ResponseHeaderTimeout = timeout
+}
+
+// IsAccessError reports whether err will recur for every key, because the access key is refused or a bucket is gone.
+func IsAccessError(err error) bool {
+	return getStatusCode(err) == http.StatusForbidden || getErrorCode(err) == "NoSuchBucket" || getErrorCode(err) == "ExpiredToken" || errors.Is(err, errNoStamp)
+}
+
+// IsTransient reports whether a request that has failed with err can succeed when it is repeated.
+func IsTransient(err error) bool { return !isPermanent(err) }

@@ -1,0 +1,229 @@
+package bucketcopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+
+	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/s3api/s3err"
+)
+
+// Between two ecstore clusters, each write has the stamp of the state that it copies, and the destination keeps the newest.
+// A write is therefore final, and needs no comparison before or after it. See docs/design/replication.md.
+
+// unreadableDelay separates the two reads that a key must refuse before it is replaced without its stamp.
+const unreadableDelay = time.Second
+
+var (
+	errSourceIsOlder = errors.New("the destination has a newer state than the source, which has therefore lost a change; " +
+		"restore the key with `ecstore copy`, or delete it at the destination")
+	errNoStamp = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it")
+)
+
+// ReadIdentity returns a name that no other bucket has had, or "" if the store does not support stamps.
+func (b *Bucket) ReadIdentity(ctx context.Context) (string, error) {
+	output, err := b.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &b.name})
+	if err != nil {
+		return "", err
+	}
+	return getResponseHeader(output.ResultMetadata).Get(stamp.BucketHeader), nil
+}
+
+// probeIdentity is ReadIdentity with retries. Another store can refuse HeadBucket to a key that may use only a prefix.
+func (b *Bucket) probeIdentity(ctx context.Context) (identity string, _ error) {
+	err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
+		identity, err = b.ReadIdentity(ctx)
+		return err
+	})
+	if isPermanent(err) {
+		return "", nil
+	}
+	return identity, err
+}
+
+// EnableStamps must precede the use of two buckets that both have an identity.
+func (j *Job) EnableStamps() {
+	j.Source.(*Bucket).usesStamps, j.Destination.usesStamps = true, true
+}
+
+// parseStamps sets the stamps of d from the response to a read, which can be a 404.
+func (d *description) parseStamps(header http.Header) error {
+	var ownError, storedError error
+	d.stamp, ownError = stamp.Parse(header.Get(stamp.Header))
+	d.storedStamp, storedError = stamp.Parse(header.Get(stamp.StoredHeader))
+	if d.stamp.IsZero() {
+		return cmp.Or(ownError, errNoStamp)
+	}
+	return storedError
+}
+
+// findRefusal returns the stored stamp if that has refused a write.
+func findRefusal(err error) (stored stamp.Stamp, isRefused bool) {
+	refusal, isResponse := errors.AsType[smithy.APIError](err)
+	if !isResponse || refusal.ErrorCode() != s3err.StampRefused.Name {
+		return stored, false
+	}
+	stored, err = stamp.Parse(refusal.ErrorMessage())
+	return stored, err == nil
+}
+
+// newStampedWrite must precede the read of the source.
+func (u *keyUpdate) newStampedWrite() destinationWrite {
+	return destinationWrite{Bucket: u.Destination, key: u.key, fence: u.Destination.getFence()}
+}
+
+func (w destinationWrite) formatStampQuery() url.Values {
+	query := url.Values{stamp.WriteParameter: {w.stamp.String()}}
+	if w.replaces != "" {
+		query.Set(stamp.ReplacesParameter, w.replaces)
+	}
+	return query
+}
+
+// copyTags returns errChanged if the destination lacks the content of original.
+func (u *keyUpdate) copyTags(ctx context.Context, write destinationWrite, original description) (Summary, error) {
+	write.stamp, write.replaces = original.stamp, ""
+	err := write.putTags(ctx, original.tags)
+	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && stored.Covers(original.stamp) {
+		return Summary{Unchanged: 1}, nil
+	}
+	return Summary{Retagged: 1}, u.translateWriteError(ctx, err)
+}
+
+// copyObject returns errChanged if the destination has newer content, or refuses a repair.
+func (u *keyUpdate) copyObject(ctx context.Context, write destinationWrite, original description, body io.Reader) (_ Summary, err error) {
+	write.stamp = original.stamp
+	// The copy keeps the ETag, and so also the record of a migration that depends on it.
+	if original.sourceETag != "" {
+		original.headers[sourceETagHeader], original.headers[copyETagHeader] = original.sourceETag, original.etag
+	}
+	write.partSizes, err = u.Source.(*Bucket).readPartSizes(ctx, u.key, original, u.timer)
+	if err != nil {
+		return Summary{}, fmt.Errorf("source: %w", err)
+	}
+	_, err = write.putObject(ctx, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
+	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && write.replaces == "" {
+		if stored.Covers(original.stamp) {
+			return Summary{Unchanged: 1}, nil
+		}
+		return u.copyTags(ctx, write, original)
+	}
+	return Summary{Copied: 1, CopiedBytes: original.size}, u.translateWriteError(ctx, err)
+}
+
+// copyDeletion returns errChanged if the destination has newer content.
+func (u *keyUpdate) copyDeletion(ctx context.Context, write destinationWrite, deletion stamp.Stamp) (Summary, error) {
+	write.stamp = deletion
+	err := write.deleteObject(ctx)
+	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(deletion) {
+		return Summary{Unchanged: 1}, nil
+	}
+	return Summary{Deleted: 1}, u.translateWriteError(ctx, err)
+}
+
+// copyChange writes the current state of the source without reading the destination. It returns errChanged if the key needs a comparison.
+func (u *keyUpdate) copyChange(ctx context.Context, change Change) (_ Summary, copied stamp.Stamp, _ error) {
+	write := u.newStampedWrite()
+	if change.HasOnlyTags {
+		original, err := u.Source.describeObject(ctx, u.key)
+		if err != nil && !errors.Is(err, errNotFound) {
+			return Summary{}, copied, fmt.Errorf("source: %w", err)
+		}
+		if err == nil && (change.Copied.IsZero() || change.Copied.HasSameContent(original.stamp)) {
+			result, err := u.copyTags(ctx, write, original)
+			if !errors.Is(err, errChanged) {
+				return result, original.stamp, err
+			}
+		}
+	}
+	var result Summary
+	original, body, err := u.Source.openObject(ctx, u.key, u.timer)
+	switch {
+	case err == nil:
+		defer body.Close()
+		result, err = u.copyObject(ctx, write, original, body)
+	case !errors.Is(err, errNotFound):
+		err = fmt.Errorf("source: %w", err)
+	case original.stamp.HasContent():
+		result, err = u.copyDeletion(ctx, write, original.stamp)
+	default:
+		err = errChanged // Without a tombstone, the deletion needs the stamp of the destination's object.
+	}
+	return result, original.stamp, err
+}
+
+// describePresent reads the destination. A key that it refuses twice counts as an object that differs from every other.
+func (u *keyUpdate) describePresent(ctx context.Context) (present description, isUnreadable bool, err error) {
+	for attempt := range 2 {
+		time.Sleep(time.Duration(attempt) * unreadableDelay)
+		present, err = u.Destination.describeObject(ctx, u.key)
+		if getStatusCode(err) != http.StatusServiceUnavailable {
+			return present, false, err
+		}
+	}
+	return description{size: -1}, true, nil
+}
+
+// compareStamped is applyDifference with stamps. It also corrects an object that was changed at the destination.
+func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error) {
+	present, isUnreadable, err := u.describePresent(ctx)
+	exists := err == nil
+	if !exists && !errors.Is(err, errNotFound) {
+		return result, fmt.Errorf("destination: %w", err)
+	}
+	write := u.newStampedWrite()
+	write.replaces = present.storedStamp.String()
+	if isUnreadable {
+		write.replaces = stamp.Unreadable
+	}
+	original, body, isCopy, err := u.readOriginal(ctx, present, exists)
+	if body != nil {
+		defer body.Close()
+	}
+	isAbsent, hasTombstone := errors.Is(err, errNotFound), original.stamp.HasContent()
+	hasNewerTags := present.storedStamp.HasSameContent(original.stamp) && !present.storedStamp.Covers(original.stamp)
+	switch {
+	case err != nil && !isAbsent:
+		return result, err
+	case isAbsent && !exists:
+		return result, nil
+	case isAbsent && !u.mayDelete && !(u.copiesTombstones && hasTombstone):
+		return Summary{Extra: 1}, nil
+	case isCopy && maps.Equal(present.tags, original.tags):
+		return Summary{Unchanged: 1}, nil
+	case hasTombstone && present.storedStamp.HasNewerContent(original.stamp):
+		return result, errSourceIsOlder
+	case u.IsDryRun:
+		return planWrite(isAbsent, isCopy && hasNewerTags, original), nil
+	case isAbsent && present.storedStamp.HasNewerContent(original.stamp):
+		result, err = u.copyDeletion(ctx, write, present.storedStamp)
+	case isAbsent:
+		result, err = u.copyDeletion(ctx, write, original.stamp)
+	case isCopy && hasNewerTags:
+		result, err = u.copyTags(ctx, write, original)
+	case isCopy:
+		// A plain update of the tags could reach a version that a replicator writes meanwhile.
+		original, body, err = u.Source.openObject(ctx, u.key, u.timer)
+		if err != nil {
+			return result, fmt.Errorf("source: %w", err)
+		}
+		defer body.Close()
+		fallthrough
+	default:
+		result, err = u.copyObject(ctx, write, original, body)
+	}
+	if isUnreadable && err == nil {
+		u.writeCount++ // That write had no condition, so it may have undone a newer one.
+	}
+	return result, err
+}
