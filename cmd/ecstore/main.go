@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newBucketCommand())
 	root.AddCommand(newControlCommand())
-	root.AddCommand(newCopyCommand())
+	root.AddCommand(newCopyCommand(), newReplicateCommand(), newPromoteCommand())
 	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newFeedCommand(), newNotifyCommand())

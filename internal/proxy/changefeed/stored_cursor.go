@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"ecstore/internal/s3api/s3err"
 )
 
-// A stored cursor is an empty object with the cursor as its attributes, which a listing returns. Its key has the prefix of
+// A stored cursor is an object with the cursor as its attributes, which a listing returns, and the state as its bytes. Its key has the prefix of
 // the consumer, so an access key can reach only the cursors within its scope.
 
 func formatCursorKey(feedID, name, prefix string) string {
@@ -29,18 +30,22 @@ func buildStoredCursor(feedID, name, prefix string, info *object.Info) feedapi.S
 
 // LoadCursor returns the cursor that StoreCursor has stored with name and prefix.
 func (s *Service) LoadCursor(feedID, name, prefix string) (feedapi.StoredCursor, error) {
-	result, err := s.Store.Get(object.GetRequest{Key: formatCursorKey(feedID, name, prefix), MetadataOnly: true})
+	state, info, err := object.ReadContent(s.Store, formatCursorKey(feedID, name, prefix))
 	if errors.Is(err, object.ErrNotFound) {
 		err = s3err.NoSuchCursor.Errorf("the feed has no cursor with the name %q and the prefix %.64q", name, prefix)
 	}
 	if err != nil {
 		return feedapi.StoredCursor{}, err
 	}
-	return buildStoredCursor(feedID, name, prefix, &result.Info), nil
+	stored := buildStoredCursor(feedID, name, prefix, &info)
+	if len(state) > 0 {
+		stored.State = state
+	}
+	return stored, nil
 }
 
 // StoreCursor replaces the cursor with name and prefix. Concurrent creations can exceed feedapi.MaxStoredCursors.
-func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, client object.Client) error {
+func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, state []byte, client object.Client) error {
 	key := formatCursorKey(cursor.feedID, name, prefix)
 	_, err := s.Store.Get(object.GetRequest{Key: key, MetadataOnly: true})
 	if errors.Is(err, object.ErrNotFound) {
@@ -50,7 +55,7 @@ func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, client object
 		return err
 	}
 	_, err = s.Store.Put(object.PutRequest{
-		Key: key, Client: client, Body: strings.NewReader(""), DateHeaders: formatStoredTime,
+		Key: key, Client: client, Body: bytes.NewReader(state), Size: int64(len(state)), DateHeaders: formatStoredTime,
 		Finish: func(uint64) (string, error) { return cursor.String(), nil },
 	})
 	return err

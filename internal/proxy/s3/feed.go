@@ -79,7 +79,7 @@ func enableFeed(feed *catalog.Feed) {
 
 func (s *Server) putFeed(r *request) error {
 	var configuration feedapi.Configuration
-	if err := cmp.Or(s.requireFeedSupport(), r.readJSON(&configuration)); err != nil {
+	if err := cmp.Or(s.requireFeedSupport(), r.readJSON(&configuration, maxJSONSize)); err != nil {
 		return err
 	}
 	seconds, lowest, highest := configuration.RetentionSeconds, int64(feedapi.MinRetention.Seconds()), int64(feedapi.MaxRetention.Seconds())
@@ -185,12 +185,12 @@ func (s *Server) getCursor(r *request) error {
 func (s *Server) putCursor(r *request) error {
 	name, prefix, err := s.parseCursorTarget(r)
 	var stored feedapi.StoredCursor
-	if err := cmp.Or(err, r.readJSON(&stored)); err != nil {
+	if err := cmp.Or(err, r.readJSON(&stored, feedapi.MaxStoredCursorSize)); err != nil {
 		return err
 	}
 	cursor, err := s.config.Feeds.OpenCursor(r.bucket.Feed.ID, stored.Cursor)
 	if err == nil {
-		err = s.config.Feeds.StoreCursor(name, prefix, cursor, r)
+		err = s.config.Feeds.StoreCursor(name, prefix, cursor, stored.State, r)
 	}
 	if err != nil {
 		return err
@@ -210,8 +210,8 @@ func (s *Server) deleteCursor(r *request) error {
 }
 
 // readJSON leaves document unchanged if the body is empty.
-func (r *request) readJSON(document any) error {
-	body, err := r.readBody(maxJSONSize)
+func (r *request) readJSON(document any, maxSize int64) error {
+	body, err := r.readBody(maxSize)
 	if err != nil || len(body) == 0 {
 		return err
 	}

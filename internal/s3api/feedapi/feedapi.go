@@ -2,7 +2,10 @@
 // docs/user/change-feed.md describes them.
 package feedapi
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // The subresources of a bucket.
 const (
@@ -28,7 +31,9 @@ const (
 	MaxWait          = 20 * time.Second
 	// MaxStoredCursors applies to each bucket.
 	MaxStoredCursors = 100
-	maxNameLength    = 64
+	// MaxStoredCursorSize bounds the document that stores a cursor, with its state.
+	MaxStoredCursorSize = 2 << 20
+	maxNameLength       = 64
 )
 
 // EventType says what has happened to a key. The values are S3's.
@@ -92,12 +97,14 @@ type Status struct {
 	Cursors   []StoredCursor `json:"cursors"`
 }
 
-// StoredCursor is the position of one consumer. Name and Prefix together identify it. A request that stores one has only Cursor.
+// StoredCursor is the position of one consumer. Name and Prefix together identify it. A request that stores one has only Cursor and State.
 type StoredCursor struct {
 	Name      string    `json:"name,omitempty"`
 	Prefix    string    `json:"prefix,omitempty"`
 	Cursor    string    `json:"cursor"`
 	Watermark time.Time `json:"watermark,omitzero"`
+	// State is any JSON value that the consumer stores atomically with Cursor. A Status omits it.
+	State json.RawMessage `json:"state,omitempty"`
 	// StoredTime is the servers' time at which Cursor was stored.
 	StoredTime time.Time `json:"stored_time,omitzero"`
 }

@@ -58,6 +58,14 @@ type Summary struct {
 	FoundInventoryKeys, AbsentInventoryKeys int64
 }
 
+// Add adds the counts of other to s.
+func (s *Summary) Add(other Summary) {
+	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
+	s.Deleted, s.Failed, s.CopiedBytes, s.Extra = s.Deleted+other.Deleted, s.Failed+other.Failed, s.CopiedBytes+other.CopiedBytes, s.Extra+other.Extra
+	s.FoundInventoryKeys += other.FoundInventoryKeys
+	s.AbsentInventoryKeys += other.AbsentInventoryKeys
+}
+
 // Job is one run.
 type Job struct {
 	Source      Source
@@ -105,12 +113,7 @@ func (j *Job) recordResult(key string, other Summary) {
 	case other.Deleted > 0:
 		j.ReportChange("delete", key)
 	}
-	s := &j.summary
-	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
-	s.Deleted, s.CopiedBytes = s.Deleted+other.Deleted, s.CopiedBytes+other.CopiedBytes
-	s.Extra += other.Extra
-	s.FoundInventoryKeys += other.FoundInventoryKeys
-	s.AbsentInventoryKeys += other.AbsentInventoryKeys
+	j.summary.Add(other)
 }
 
 // Run continues after a key fails, and then returns an error at the end.

@@ -122,14 +122,24 @@ func (c *Client) buildCursorQuery(name string) url.Values {
 
 // LoadCursor fails with s3err.NoSuchCursor unless StoreCursor has stored one with name and c.Prefix.
 func (c *Client) LoadCursor(ctx context.Context, name string) (cursor string, _ error) {
-	var stored feedapi.StoredCursor
-	err := c.sendRequest(ctx, requestTimeout, http.MethodGet, c.buildCursorQuery(name), nil, &stored)
+	stored, err := c.LoadStoredCursor(ctx, name)
 	return stored.Cursor, err
+}
+
+// LoadStoredCursor is LoadCursor with the state and the times of the cursor.
+func (c *Client) LoadStoredCursor(ctx context.Context, name string) (stored feedapi.StoredCursor, _ error) {
+	err := c.sendRequest(ctx, requestTimeout, http.MethodGet, c.buildCursorQuery(name), nil, &stored)
+	return stored, err
 }
 
 // StoreCursor also takes feedapi.CursorNow and feedapi.CursorOldest.
 func (c *Client) StoreCursor(ctx context.Context, name, cursor string) error {
-	return c.sendRequest(ctx, requestTimeout, http.MethodPut, c.buildCursorQuery(name), feedapi.StoredCursor{Cursor: cursor}, nil)
+	return c.StoreCursorWithState(ctx, name, cursor, nil)
+}
+
+// StoreCursorWithState is StoreCursor with feedapi.StoredCursor.State.
+func (c *Client) StoreCursorWithState(ctx context.Context, name, cursor string, state json.RawMessage) error {
+	return c.sendRequest(ctx, requestTimeout, http.MethodPut, c.buildCursorQuery(name), feedapi.StoredCursor{Cursor: cursor, State: state}, nil)
 }
 
 // DeleteCursor also succeeds for a cursor that does not exist.
