@@ -29,7 +29,7 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	return newGroupCommand("key", "Manage S3 access keys", newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand())
+	return newGroupCommand("key", "Manage S3 access keys", newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand(), newKeyExportCommand(), newKeyImportCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {
