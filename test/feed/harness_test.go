@@ -57,8 +57,10 @@ func (h *harness) getCredentials() aws.Credentials {
 }
 
 // formatLocation names all proxies.
-func (h *harness) formatLocation() string {
-	return "http://" + strings.ReplaceAll(strings.Join(h.Endpoints, ","), "http://", "") + "/" + h.bucket
+func (h *harness) formatLocation() string { return formatLocation(h.Endpoints, h.bucket) }
+
+func formatLocation(endpoints []string, bucket string) string {
+	return "http://" + strings.ReplaceAll(strings.Join(endpoints, ","), "http://", "") + "/" + bucket
 }
 
 func (h *harness) openFeed(prefix string, credentials aws.Credentials) *feedclient.Client {

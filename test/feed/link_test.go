@@ -89,10 +89,13 @@ func (l *link) relayBytes(destination, source net.Conn, g *gate) {
 	}
 }
 
-// holdRequests delays what the present connections send until release, also beyond the end of their client.
+// holdRequests delays what the connections send until release, also beyond the end of their client.
 func (l *link) holdRequests() (release func()) {
-	held := l.gate.Swap(new(gate))
+	held := l.gate.Load()
 	held.hidesClose.Store(true)
 	held.Lock()
 	return held.Unlock
 }
+
+// admitNewConnections exempts later connections from holdRequests.
+func (l *link) admitNewConnections() { l.gate.Store(new(gate)) }

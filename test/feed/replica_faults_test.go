@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/assert"
@@ -61,7 +60,7 @@ func (r *replicaRun) observeKey(ctx context.Context, client *s3.Client, key stri
 		response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
 		return o, hasResponse && response.HTTPStatusCode() == http.StatusNotFound
 	}
-	tags, err := url.ParseQuery(awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header.Get("X-Ecstore-Tagging"))
+	tags, err := url.ParseQuery(getTagQuery(output.ResultMetadata))
 	o.etag, o.tag = strings.Trim(*output.ETag, `"`), tags.Get("change")
 	return o, assert.NoError(r.source.t, err)
 }
@@ -128,9 +127,13 @@ func (r *replicaRun) crashReplicator() {
 
 // delayRequests delivers the writes of a killed replicator after its successor has written newer states.
 func (r *replicaRun) delayRequests() {
+	r.waitForReplication()
 	expectedCount, release := r.link.heldCount.Load()+8, r.link.holdRequests()
 	r.source.WaitUntil("the link holds requests", func() bool { return r.link.heldCount.Load() >= expectedCount })
-	r.crashReplicator()
+	r.killReplicator()
+	r.link.admitNewConnections()
+	r.primary.waitForChanges()
+	r.killReplicator = r.startReplicator()
 	r.waitForReplication()
 	release()
 }
@@ -164,7 +167,7 @@ func TestReplicaMatchesHistoryUnderFaults(t *testing.T) {
 		replication: newReplication(source, destination), link: startLink(t, destination.Endpoints, siteRoundTrip),
 		primary: newFaultRun(source.startLoad()), replica: newFaultRun(&load{harness: destination}),
 	}
-	r.primary.consumer, r.destinationLocation = events, "http://"+strings.Join(r.link.addresses, ",")+"/tiles"
+	r.primary.consumer, r.destinationLocation = events, formatLocation(r.link.addresses, "tiles")
 	stopObservers := r.startObservers()
 	r.primary.waitForChanges()
 	r.killReplicator = r.startReplicator()

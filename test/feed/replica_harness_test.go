@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -108,23 +112,30 @@ func (r *replication) waitUntilCurrent() {
 
 // readObjects describes each object by its ETag, bytes, type, metadata and tags.
 func (h *harness) readObjects() map[string]string {
-	objects := h.listETags()
-	for key, etag := range objects {
-		output, err := h.s3.GetObject(h.t.Context(), &s3.GetObjectInput{Bucket: &h.bucket, Key: &key})
-		require.NoError(h.t, err)
-		content, err := io.ReadAll(output.Body)
-		require.NoError(h.t, errors.Join(err, output.Body.Close()))
-		tags, err := h.s3.GetObjectTagging(h.t.Context(), &s3.GetObjectTaggingInput{Bucket: &h.bucket, Key: &key})
-		require.NoError(h.t, err)
-		objects[key] = fmt.Sprintf("%s %q %s %v %s", etag, content, *output.ContentType, output.Metadata, formatJSON(tags.TagSet))
+	objects := map[string]string{}
+	var mutex sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(16)
+	for key, etag := range h.listETags() {
+		reads.Go(func() error {
+			output, err := h.s3.GetObject(h.t.Context(), &s3.GetObjectInput{Bucket: &h.bucket, Key: &key})
+			if err != nil {
+				return err
+			}
+			defer output.Body.Close()
+			content, err := io.ReadAll(output.Body)
+			mutex.Lock()
+			defer mutex.Unlock()
+			objects[key] = fmt.Sprintf("%s %q %s %v %s", etag, content, *output.ContentType, output.Metadata, getTagQuery(output.ResultMetadata))
+			return err
+		})
 	}
+	require.NoError(h.t, reads.Wait())
 	return objects
 }
 
-func formatJSON(value any) string {
-	var text strings.Builder
-	json.NewEncoder(&text).Encode(value)
-	return text.String()
+func getTagQuery(result middleware.Metadata) string {
+	return awsmiddleware.GetRawResponse(result).(*smithyhttp.Response).Header.Get("X-Ecstore-Tagging")
 }
 
 func (h *harness) putTag(key, value string) {

@@ -3,7 +3,6 @@ package feed
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -18,7 +17,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -30,18 +28,13 @@ func TestReplication(t *testing.T) {
 	first, second := devclustertest.Start(t, options), devclustertest.Start(t, options)
 	for name, run := range map[string]func(*replication){
 		"failover": testFailoverAndFailback, "expiry": testComparisonAfterAnExpiredCursor, "refusals": testReplicationRefusals, "prefixes": testReplicationOfPrefixes,
+		"versions": testReplicationOfVersionedBuckets,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(newReplication(newHarness(t, first, name), newHarness(t, second, name+"-replica")))
 		})
 	}
-}
-
-func (h *harness) createCredentials(flags ...string) aws.Credentials {
-	var key catalog.AccessKey
-	require.NoError(h.t, json.Unmarshal([]byte(h.RunCommand(append([]string{"key", "create", "--json"}, flags...)...)), &key))
-	return aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}
 }
 
 func (h *harness) promoteBucket() {
@@ -93,11 +86,11 @@ func testFailoverAndFailback(forward *replication) {
 	for _, key := range []string{"both", "deleted-at-a", "deleted-at-b", "tagged-at-b", "unchanged", "unreplicated"} {
 		a.putObject(key, "first")
 	}
-	rendererKey, keysPath := a.createCredentials("--bucket", b.bucket), filepath.Join(t.TempDir(), "keys.json")
+	rendererKey, keysPath := a.createKey("--bucket", b.bucket), filepath.Join(t.TempDir(), "keys.json")
 	require.NoError(t, os.WriteFile(keysPath, []byte(a.RunCommand("key", "export", rendererKey.AccessKeyID)), 0o600))
 	require.Contains(t, b.RunCommand("key", "import", keysPath), "Imported 1 keys")
 	require.Contains(t, b.RunCommand("key", "import", keysPath), "Imported 0 keys")
-	forward.destinationKey = b.createCredentials()
+	forward.destinationKey = b.createKey()
 	forward.catchUp()
 	forward.requireEqualObjects()
 	suspendedRules := []string{"replica-suspended:drafts Disabled expires=true", "replica-partial:drafts Enabled expires=false"}
@@ -210,7 +203,7 @@ func testReplicationRefusals(r *replication) {
 func testReplicationOfPrefixes(r *replication) {
 	source, t := r.source, r.source.t
 	require.NoError(t, source.feed.Enable(t.Context(), 0))
-	sourceKey, destinationKey := source.createCredentials("--bucket", source.bucket+"/14/"), r.destination.createKey("--bucket", r.destination.bucket+"/zoom 14/")
+	sourceKey, destinationKey := source.createKey("--bucket", source.bucket+"/14/"), r.destination.createKey("--bucket", r.destination.bucket+"/zoom 14/")
 	catchUp := func() {
 		output, err := source.runProcess([]string{
 			"SOURCE_AWS_ACCESS_KEY_ID=" + sourceKey.AccessKeyID, "SOURCE_AWS_SECRET_ACCESS_KEY=" + sourceKey.SecretAccessKey,
@@ -228,4 +221,47 @@ func testReplicationOfPrefixes(r *replication) {
 	catchUp()
 	objects := source.readObjects()
 	require.Equal(t, map[string]string{"zoom 14/a": objects["14/a"], "zoom 14//c+%2F ü": objects["14//c+%2F ü"]}, r.destination.readObjects())
+}
+
+// listVersions returns the IDs of the objects and of the delete markers, each with the newest first.
+func (h *harness) listVersions() (objectIDs, markerIDs []string) {
+	output, err := h.s3.ListObjectVersions(h.t.Context(), &s3.ListObjectVersionsInput{Bucket: &h.bucket})
+	require.NoError(h.t, err)
+	for _, version := range output.Versions {
+		objectIDs = append(objectIDs, *version.VersionId)
+	}
+	for _, marker := range output.DeleteMarkers {
+		markerIDs = append(markerIDs, *marker.VersionId)
+	}
+	return objectIDs, markerIDs
+}
+
+func testReplicationOfVersionedBuckets(r *replication) {
+	source, t := r.source, r.source.t
+	for _, h := range []*harness{source, r.destination} {
+		_, err := h.s3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{Bucket: &h.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
+		require.NoError(t, err)
+	}
+	deleteVersion := func(id string) {
+		_, err := source.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &source.bucket, Key: new("tile"), VersionId: &id})
+		require.NoError(t, err)
+	}
+	source.putObject("tile", "first")
+	r.startReplicator()
+	for _, change := range []func(){
+		func() {},
+		func() { source.putTag("tile", "infrared") },
+		func() { source.putObject("tile", "second") },
+		func() { source.deleteObject("tile") },
+		func() { _, markerIDs := source.listVersions(); deleteVersion(markerIDs[0]) },
+		func() { objectIDs, _ := source.listVersions(); deleteVersion(objectIDs[0]) },
+		func() { objectIDs, _ := source.listVersions(); deleteVersion(objectIDs[0]) },
+	} {
+		change()
+		r.waitUntilCurrent()
+		r.requireEqualObjects()
+	}
+	objectIDs, markerIDs := r.destination.listVersions()
+	require.Len(t, objectIDs, 4, "each object that became current is a version of the replica")
+	require.Len(t, markerIDs, 2)
 }
