@@ -11,6 +11,8 @@ import (
 const (
 	// maxQueuedKeys suspends the reading of further batches.
 	maxQueuedKeys = 200_000
+	// From maxFinishedBatches on, a finished batch that waits for an earlier one is replaced by the next.
+	maxFinishedBatches = 1000
 	// A key that has failed maxBlockingFailures times becomes a failing key, which no longer holds back the position. There are at
 	// most maxFailingKeys, because they are stored with it.
 	maxBlockingFailures = 5
@@ -119,7 +121,7 @@ func (q *queue) addBatch(works []work, end position) {
 		}
 	}
 	// While one key holds back the position, the finished batches behind it would otherwise accumulate.
-	if last := len(q.batches) - 1; last >= 0 && q.batches[last].unfinishedCount == 0 {
+	if last := len(q.batches) - 1; last >= maxFinishedBatches && q.batches[last].unfinishedCount == 0 {
 		q.batches = q.batches[:last]
 	}
 	q.batches = append(q.batches, added)
