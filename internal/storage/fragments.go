@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/erasure"
@@ -47,10 +48,7 @@ func (e *exchange) readFragments(mayBlock bool) (_ protocol.Status, isDone bool)
 func (e *exchange) readFragment(fragment *protocol.Fragment, mayBlock bool) (data []byte, err error) {
 	s, key := e.server, e.request.Key
 	if fragment.Size > wire.MaxInlineFragment && !fragment.HasCopy {
-		if !mayBlock {
-			return nil, engine.ErrWouldBlock
-		}
-		reader, err := s.openFragment(key, fragment)
+		reader, err := e.openFragment(fragment, mayBlock)
 		if err != nil {
 			return nil, err
 		}
@@ -81,16 +79,27 @@ type openFragment struct {
 	layout *erasure.Layout
 }
 
-func (s *Server) openFragment(key string, fragment *protocol.Fragment) (*openFragment, error) {
-	state, err := s.store.GetState(key)
-	if err != nil {
-		return nil, err
+// openFragment needs no worker for a read of a fragment in one record, since the report has left the state in e.viewBuffer.
+func (e *exchange) openFragment(fragment *protocol.Fragment, mayBlock bool) (open *openFragment, err error) {
+	s, state := e.server, &e.viewBuffer.State
+	open = &openFragment{key: strings.Clone(e.request.Key), workers: s.selectWorkers(fragment)}
+	switch {
+	case mayBlock:
+		state = new(protocol.KeyState)
+		*state, err = s.store.GetState(open.key)
+		if err == nil {
+			open.FragmentReader, err = s.store.OpenFragment(open.key, fragment)
+		}
+	case e.request.Kind == protocol.RequestRead:
+		open.FragmentReader, err = s.store.TryOpenFragment(open.key, fragment)
+	default:
+		err = engine.ErrWouldBlock
 	}
-	open := &openFragment{key: key, workers: s.selectWorkers(fragment)}
-	if state.State.IsLive() && state.State.ID.Version.ID == fragment.Version {
-		open.layout = new(erasure.NewLayout(state.State.Marker))
+	if err == nil && state.State.IsLive() && state.State.ID.Version.ID == fragment.Version {
+		marker := *state.State.Marker
+		marker.Parts = slices.Clone(marker.Parts)
+		open.layout = new(erasure.NewLayout(&marker))
 	}
-	open.FragmentReader, err = s.store.OpenFragment(key, fragment)
 	return open, err
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
@@ -399,4 +400,19 @@ func BenchmarkRevalidation(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func TestWindowWithInvalidChunksMarksItsFragment(t *testing.T) {
+	f, commit := newFixture(t), newCommit(1)
+	commit.State.Marker.Size = 2 * erasure.MaxStripeLength
+	layout := erasure.NewLayout(commit.State.Marker)
+	fragmentSize := int(layout.GetFragmentSize())
+	f.requireOK(newLand(1, 0, newFragment(1, fragmentSize)))
+	f.requireOK(commit)
+	f.requireOK(newRead(fetchDurable))
+	require.Len(t, f.readWindow(1, 0, fragmentSize).Data, fragmentSize)
+	require.NoError(t, f.Barrier())
+	state, err := f.GetStore().GetState(testKey)
+	require.NoError(t, err)
+	require.True(t, state.Fragments[0].IsDamaged)
 }

@@ -44,6 +44,20 @@ func (s *Store) OpenFragment(key string, fragment *protocol.Fragment) (*Fragment
 	return reader, nil
 }
 
+// TryOpenFragment is OpenFragment that returns ErrWouldBlock for a blob, whose extents may be on the disk, and instead of any other error.
+func (s *Store) TryOpenFragment(key string, fragment *protocol.Fragment) (*FragmentReader, error) {
+	if logrecord.IsBlobLocation(fragment.Location) {
+		return nil, ErrWouldBlock
+	}
+	reader := &FragmentReader{store: s, key: strings.Clone(key), fragment: *fragment}
+	reader.mutex.Lock()
+	defer reader.mutex.Unlock()
+	if reader.pinRecord(fragment.Location) != nil {
+		return nil, ErrWouldBlock
+	}
+	return reader, nil
+}
+
 // MarkDamaged is Store.MarkDamaged for the open fragment.
 func (r *FragmentReader) MarkDamaged(cause error) error {
 	return r.store.MarkDamaged(r.key, &r.fragment, cause)
