@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newNodeCommand(), newRepairCommand(), newScrubCommand(), newKeyCommand())
 	root.AddCommand(newProfileTokenCommand(), newRoutesCommand())
 	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersioningCommand(), newRestoreObjectsCommand())
 	return root
 }
 

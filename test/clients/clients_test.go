@@ -19,14 +19,15 @@ var clients = []struct {
 }{
 	{"aws", "the aws CLI, version 2", []string{"aws", "--version"}, "aws-cli/2.", map[string]scenario{
 		"transfer": testAWSTransfer, "sync": testAWSSync, "access": testAWSAccess, "renderers": testAWSRendererExample, "lifecycle": testAWSLifecycle,
-		"sessions": testAWSSessions,
+		"sessions": testAWSSessions, "versioning": testAWSVersioning,
 	}},
 	{"boto3", "python3 with boto3 1.36 or later", []string{"python3", "-c", "import boto3; print(tuple(map(int, boto3.__version__.split('.'))) >= (1, 36))"}, "True", map[string]scenario{
-		"script": testBoto3, "renderers": testBoto3RendererExample,
+		"script": testBoto3, "renderers": testBoto3RendererExample, "versioning": testBoto3Versioning,
 	}},
 	{"rclone", "rclone", []string{"rclone", "version"}, "rclone", map[string]scenario{
-		"sync": testRcloneSync, "transfer": testRcloneTransfer, "access": testRcloneAccess,
+		"sync": testRcloneSync, "transfer": testRcloneTransfer, "access": testRcloneAccess, "versioning": testRcloneVersioning,
 	}},
+	{"mc", "MinIO's client mc", []string{"mc", "--version"}, "mc version", map[string]scenario{"versioning": testMCVersioning}},
 	{"gdal", "GDAL's command-line tools", []string{"gdal_translate", "--version"}, "GDAL 3.", map[string]scenario{
 		"cog": testGDALCloudOptimizedGeoTIFF,
 	}},

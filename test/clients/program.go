@@ -1,4 +1,4 @@
-// Package clients tests a running cluster with third-party clients: the aws CLI, boto3, rclone
+// Package clients tests a running cluster with third-party clients: the aws CLI, boto3, rclone, mc
 // and GDAL.
 package clients
 
