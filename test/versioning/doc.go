@@ -1,0 +1,2 @@
+// Package versioning tests versioned buckets on clusters of real processes.
+package versioning

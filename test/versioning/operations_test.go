@@ -1,0 +1,99 @@
+package versioning
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/control/usage"
+	"ecstore/internal/s3api/feedapi"
+	"ecstore/internal/s3api/versionapi"
+	"ecstore/internal/tools/feedclient"
+)
+
+func TestFeedUsageAndMovesCoverVersions(t *testing.T) {
+	h := startHarness(t)
+	feed, err := feedclient.Open(h.Endpoints[0]+"/"+*bucket, h.Region, aws.Credentials{AccessKeyID: h.AccessKey, SecretAccessKey: h.SecretKey})
+	require.NoError(t, err)
+	require.NoError(t, feed.Enable(t.Context(), 0))
+	waitForEvent := func(expectedType feedapi.EventType, expectedID string) {
+		h.WaitUntil("the feed ends with an event of "+expectedID, func() bool {
+			page, err := feed.ReadPage(t.Context(), feedapi.CursorOldest, "", 0)
+			if err != nil || len(page.Events) == 0 {
+				return false
+			}
+			last := slices.MaxFunc(page.Events, func(a, b feedapi.Event) int { return strings.Compare(a.Sequencer, b.Sequencer) })
+			return last.Key == "tile" && last.Type == expectedType && last.VersionID == expectedID
+		})
+	}
+	large := formatContent(largeVersionPeriod)
+	first, second := h.putVersion("tile", large), h.putVersion("tile", "small")
+	waitForEvent(feedapi.TypeCreated, second)
+	marker := h.deleteVersion("tile", nil)
+	waitForEvent(feedapi.TypeDeleteMarker, marker)
+	expectedUsage := usage.Bucket{Versions: 2, VersionBytes: int64(len(large) + len("small"))}
+	h.WaitUntil("the usage has both versions", func() bool { return h.GetUsage(*bucket) == expectedUsage })
+
+	h.RunCommand("dev", "add-node")
+	h.Reload()
+	h.Kill(h.servers[0])
+	h.RunCommand("node", "replace", h.servers[0])
+	added := h.FilterByRole("storage")
+	h.servers[0] = added[len(added)-1].ID
+	h.waitForRepair()
+	h.Kill(h.servers[1:5]...)
+	h.WaitUntil("the moved version is readable", func() bool {
+		_, content, err := readBody(t.Context(), h.NewS3Client(1), "tile", first)
+		return err == nil && content == large
+	})
+	h.Restart(h.servers[1:5]...)
+	h.waitForRepair()
+	h.deleteVersion("tile", &marker)
+	waitForEvent(feedapi.TypeCreated, second)
+}
+
+func TestLostVersionsAreListedAndCanBeDeleted(t *testing.T) {
+	h := startHarness(t)
+	// An object above 640 KiB has no whole copy, which could survive.
+	content := strings.Repeat("x", 1<<20)
+	expected := []string{h.putVersion("deleted", content), h.putVersion("deleted", content), h.putVersion("discarded", content)}
+	h.waitForRepair()
+	h.wipeDisks(h.servers[:6]...)
+	h.WaitUntil("the loss is accepted", func() bool {
+		_, _ = h.TryCommand("repair", "status", "--wait") // It ends with an error once repair is blocked.
+		_, err := h.TryCommand("repair", "accept-loss", "--yes")
+		return err == nil
+	})
+
+	var lostIDs []string
+	h.WaitUntil("the lost versions are listed", func() bool {
+		output, err := h.TryCommand("object", "list-unreadable", "--json")
+		lostIDs = nil
+		for text := range strings.Lines(output) {
+			var line struct {
+				VersionID string `json:"version_id"`
+			}
+			if json.Unmarshal([]byte(text), &line) == nil {
+				lostIDs = append(lostIDs, line.VersionID)
+			}
+		}
+		return err == nil
+	})
+	require.ElementsMatch(t, expected, lostIDs)
+	_, err := h.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String("deleted"), Body: strings.NewReader("new")})
+	require.ErrorContains(t, err, "delete that version by its ID")
+
+	h.deleteVersion("deleted", &expected[0])
+	h.deleteVersion("deleted", &expected[1])
+	marker, err := h.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: aws.String("discarded")},
+		s3.WithAPIOptions(smithyhttp.SetHeaderValue(versionapi.DiscardHeader, "true")))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{*marker.VersionId, h.putVersion("deleted", "new"), h.putVersion("discarded", "new")}, h.listVersionIDs())
+	require.NotContains(t, h.RunCommand("object", "list-unreadable"), "key=")
+}
