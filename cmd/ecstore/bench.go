@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -87,6 +88,11 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	})
 	flags.Func("writers", "add `changes` of the same keys on connections of their own, such as put=9,tag=1,rate=60000,connections=4096", func(text string) (err error) {
 		config.Writers, err = bench.ParseWriters(text)
+		return err
+	})
+	flags.Func("history-interval", "enable versioning with this `DURATION` as its history interval after the preload; 0s keeps every version", func(text string) error {
+		interval, err := time.ParseDuration(text)
+		config.HistoryInterval = &interval
 		return err
 	})
 	flags.BoolVar(&config.FollowsFeed, "feed", false, "enable the bucket's change feed, and measure its lag as a consumer; the clocks must agree")

@@ -45,6 +45,8 @@ type Config struct {
 	SecondBucket *SecondBucket
 	// Writers may be nil.
 	Writers *Writers
+	// HistoryInterval, if not nil, enables versioning with that interval after the preload. With 0, every version is kept.
+	HistoryInterval *time.Duration
 	// FollowsFeed enables the bucket's change feed, and measures its lag as a consumer.
 	FollowsFeed bool
 	// ClientCount, if positive, selects a closed loop with that many clients.

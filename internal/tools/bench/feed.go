@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sort"
-	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/tools/bench/history"
@@ -46,10 +43,7 @@ func (r *runner) startFeed(ctx context.Context) (*feedFollower, error) {
 	if r.config.SearchCapacity || r.config.Group.IsEnabled() || r.config.Duration == 0 {
 		return nil, errors.New("it needs a positive duration, and cannot be combined with a capacity search or a group of generators")
 	}
-	cluster := r.config.Cluster
-	scheme, _, _ := strings.Cut(cluster.Endpoints[0], "://")
-	hosts := strings.ReplaceAll(strings.Join(cluster.Endpoints, ","), scheme+"://", "")
-	client, err := feedclient.Open(scheme+"://"+hosts+"/"+r.config.Workload.Bucket, cluster.Region, aws.Credentials{AccessKeyID: cluster.AccessKey, SecretAccessKey: cluster.SecretKey})
+	client, err := feedclient.Open(r.locateBucket())
 	if err == nil {
 		err = client.Enable(ctx, 0)
 	}

@@ -83,6 +83,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	r.avoidImpairedEndpoints()
+	if err := r.enableVersioning(ctx); err != nil {
+		return nil, fmt.Errorf("versioning: %w", err)
+	}
 	feed, err := r.startFeed(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("change feed: %w", err)
