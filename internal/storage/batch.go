@@ -154,7 +154,7 @@ func (b *requestBatch) prefetchKeys(requests []rpc.Request) (count int) {
 			prefetch.OwnValue(s.arrivals.GetBucket(summary.Key))
 		}
 		hint := &b.hints[count]
-		hint.Key, hint.NeedsState, hint.NeedsValues = s.store.ResolveKey(buffer.AliasString(summary.Key)), summary.NeedsState, summary.NeedsMarker
+		hint.Key, hint.NeedsState, hint.NeedsValues = s.store.HashKey(buffer.AliasString(summary.Key)), summary.NeedsState, summary.NeedsMarker
 	}
 	if count > 1 {
 		s.store.Prefetch(b.hints[:count])

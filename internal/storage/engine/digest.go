@@ -33,6 +33,7 @@ func (s *Store) findSettled(key *Key) (sum uint64, index protocol.Slot, flags ui
 		}
 		return sum, index, e.summary.GetFilterFlags(), sum != 0
 	}
+	s.states.LocateKey(key)
 	if candidates := key.GetCandidates(); len(candidates) == 1 {
 		sum, flags = candidates[0].Digest, candidates[0].Packed
 		index, isFound = candidates[0].GetHeldIndex()

@@ -26,30 +26,34 @@ func (s *Store) Prefetch(hints []PrefetchHint) {
 	}
 }
 
-// prefetchChunk follows one pointer for all keys in each loop, so that it waits for memory three times in total.
+// prefetchChunk follows one pointer for all keys in each loop, so that it waits for memory four times in total.
 func (s *Store) prefetchChunk(hints []PrefetchHint) {
-	var needsRecord [MaxPrefetchCount]bool
+	var storage [MaxPrefetchCount]*PrefetchHint
+	uncached := storage[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range hints {
 		s.cache.table.prefetchSlot(hints[index].Key.Hash)
-		hints[index].Key.Table.PrefetchHeader()
 	}
 	for index := range hints {
 		hint := &hints[index]
 		switch e := s.cache.table.findCandidate(hint.Key.Hash); {
 		case e == nil:
-			hint.Key.PrefetchCandidates()
-			needsRecord[index] = hint.NeedsState
+			s.states.LocateKey(&hint.Key)
+			hint.Key.Table.PrefetchHeader()
+			uncached = append(uncached, hint)
 		case hint.NeedsValues:
 			prefetch.OwnValue(e)
 		default:
 			prefetch.OwnRange(uintptr(unsafe.Pointer(e)), entryStateBytes)
 		}
 	}
-	for index := range hints {
-		if needsRecord[index] {
-			s.states.PrefetchRecord(&hints[index].Key)
+	for _, hint := range uncached {
+		hint.Key.PrefetchCandidates()
+	}
+	for _, hint := range uncached {
+		if hint.NeedsState {
+			s.states.PrefetchRecord(&hint.Key)
 		}
 	}
 }

@@ -16,6 +16,9 @@ type Key = statelog.Key
 // ResolveKey hashes name, which the result aliases.
 func (s *Store) ResolveKey(name string) Key { return s.states.ResolveKey(name) }
 
+// HashKey is a cheaper ResolveKey for the methods of the store, which complete the result if the key is not cached.
+func (s *Store) HashKey(name string) Key { return s.states.HashKey(name) }
+
 // ViewBuffer receives the copy of a key state. The zero value is ready for use.
 type ViewBuffer = statelog.ViewBuffer
 
@@ -126,6 +129,7 @@ func (s *Store) findState(key *Key, record *storedRecord, mayBlock bool) (*entry
 		if s.states.IsClosed.Load() {
 			return nil, ErrClosed
 		}
+		s.states.LocateKey(key)
 		var storage [2]statelog.TableEntry
 		candidates := append(storage[:0], key.GetCandidates()...)
 		hasUnlocked, err := s.readCandidates(key, candidates, record, mayBlock)

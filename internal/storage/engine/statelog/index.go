@@ -2,6 +2,7 @@ package statelog
 
 import (
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ type Index struct {
 	// seed is secret, because clients choose the keys. It and DigestKey are immutable after Open.
 	seed      [2]uint64
 	DigestKey protocol.DigestKey
+	bootSeed  maphash.Seed
 	// tables is indexed by the partition that the hash of a key selects.
 	tables   []atomic.Pointer[KeyTable]
 	IsClosed atomic.Bool
@@ -59,6 +61,7 @@ func NewIndex(options IndexOptions) *Index {
 	x := &Index{
 		seed:            [2]uint64{rand.Uint64(), rand.Uint64()},
 		DigestKey:       protocol.DigestKey{rand.Uint64(), rand.Uint64()},
+		bootSeed:        maphash.MakeSeed(),
 		tables:          make([]atomic.Pointer[KeyTable], options.PartitionCount),
 		mutex:           options.Mutex,
 		tail:            newTail(options.TailBytes),

@@ -1,6 +1,8 @@
 package statelog
 
 import (
+	"hash/maphash"
+
 	"github.com/dchest/siphash"
 
 	"ecstore/internal/base/buffer"
@@ -10,18 +12,36 @@ import (
 
 // Key is a key together with its hashes, so that all steps of a request compute them once. It is valid for one Index.
 type Key struct {
-	Name  string
-	Hash  uint64
-	Table *KeyTable
+	Name string
+	// Hash differs in each boot. It is for tables in memory.
+	Hash uint64
+	// Table is nil, and fingerprint 0, until LocateKey. Their hashes are stored, and cost ten times as much as Hash.
+	Table       *KeyTable
+	fingerprint uint32
 }
 
-// ResolveKey needs no lock. The result aliases name.
+// HashKey needs no lock, as do the next two functions. The result aliases name. Every use of it in this package requires LocateKey.
+func (x *Index) HashKey(name string) Key {
+	return Key{Name: name, Hash: maphash.String(x.bootSeed, name)}
+}
+
+// LocateKey completes a result of HashKey, unless that has been done.
+func (x *Index) LocateKey(key *Key) {
+	if key.Table == nil {
+		key.fingerprint = max(uint32(siphash.Hash(x.seed[0], x.seed[1], buffer.AliasBytes(key.Name))>>32), 1)
+		key.Table = x.getTable(object.GetPartitionIndex(key.Name, len(x.tables)))
+	}
+}
+
+// ResolveKey is HashKey and LocateKey.
 func (x *Index) ResolveKey(name string) Key {
-	return Key{name, siphash.Hash(x.seed[0], x.seed[1], buffer.AliasBytes(name)), x.getTable(object.GetPartitionIndex(name, len(x.tables)))}
+	key := x.HashKey(name)
+	x.LocateKey(&key)
+	return key
 }
 
 // GetFingerprint returns the TableEntry.Fingerprint of k.
-func (k *Key) GetFingerprint() uint32 { return max(uint32(k.Hash>>32), 1) }
+func (k *Key) GetFingerprint() uint32 { return k.fingerprint }
 
 // GetCandidates returns the entries that may belong to k. They are valid while the caller holds Index.mutex, and must not be modified.
 func (k *Key) GetCandidates() []TableEntry {
