@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 )
 
 // ErrMalformed matches every decoding error.
@@ -48,6 +49,13 @@ func (r *Reader) Len() int { return max(len(r.data)-int(r.offset), 0) }
 
 // Finish returns the first error. Unread bytes are an error.
 func (r *Reader) Finish() error {
+	if r.offset == uint(len(r.data)) {
+		return r.err
+	}
+	return r.failAtEnd()
+}
+
+func (r *Reader) failAtEnd() error {
 	if r.Len() != 0 {
 		r.Fail("trailing_byte_count=%d", r.Len())
 	}
@@ -58,13 +66,26 @@ func (r *Reader) getUnread() []byte { return r.data[min(r.offset, uint(len(r.dat
 
 // ReadRaw returns the next length bytes, which alias the buffer, or no bytes after an error.
 func (r *Reader) ReadRaw(length int) []byte {
-	unread := r.getUnread()
-	if uint(length) > uint(len(unread)) {
-		r.Fail("length=%d exceeds remaining_bytes=%d", length, len(unread))
-		return nil
+	start, end := r.offset, r.offset+uint(length)
+	if start > end || end > uint(len(r.data)) {
+		return r.failLength(length)
 	}
-	r.offset += uint(length)
-	return unread[:length:length]
+	r.offset = end
+	return r.data[start:end:end]
+}
+
+// The failures have functions of their own, so that the others need not save registers for the formatting.
+
+//go:noinline
+func (r *Reader) failLength(length int) []byte {
+	r.Fail("length=%d exceeds remaining_bytes=%d", length, r.Len())
+	return nil
+}
+
+//go:noinline
+func (r *Reader) failLimit(name string, value, limit uint64) uint64 {
+	r.Fail("%s=%d exceeds limit=%d", name, value, limit)
+	return 0
 }
 
 // ReadUint8 reads one byte.
@@ -80,8 +101,7 @@ func (r *Reader) ReadUint8() (value uint8) {
 func (r *Reader) ReadEnum(name string, highest uint8) uint8 {
 	value := r.ReadUint8()
 	if value > highest {
-		r.Fail("%s=%d exceeds limit=%d", name, value, highest)
-		return 0
+		return uint8(r.failLimit(name, uint64(value), uint64(highest)))
 	}
 	return value
 }
@@ -109,39 +129,49 @@ func (r *Reader) ReadUint64() uint64 {
 // AppendUvarint appends value in 1 to 10 bytes.
 func AppendUvarint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
 
-// ReadUvarint reverses AppendUvarint.
-func (r *Reader) ReadUvarint() uint64 {
-	// Most varints have at most nine bytes, which cannot overflow.
-	const maxShift = 56
-	for value, shift, offset := uint64(0), uint(0), r.offset; offset < uint(len(r.data)) && shift <= maxShift; shift, offset = shift+7, offset+1 {
-		next := r.data[offset]
-		value |= uint64(next&maxOneByteVarint) << (shift & 63)
-		if next <= maxOneByteVarint {
-			r.offset = offset + 1
-			return value
-		}
-	}
-	value, length := binary.Uvarint(r.getUnread())
-	if length <= 0 {
-		r.Fail("varint is truncated or exceeds 64 bits")
-		return 0
-	}
-	r.offset += uint(length)
-	return value
-}
+const (
+	maxOneByteVarint = 0x7f
+	// continuationBits has the bit of each byte of a word that says that another byte follows.
+	continuationBits = 0x8080808080808080
+)
 
-const maxOneByteVarint = 0x7f
+// ReadUvarint reverses AppendUvarint.
+func (r *Reader) ReadUvarint() uint64 { return r.ReadBounded("", math.MaxUint64) }
 
 // ReadBounded reads a varint that must not exceed limit. name appears in the error.
 func (r *Reader) ReadBounded(name string, limit uint64) uint64 {
-	if r.offset < uint(len(r.data)) && uint64(r.data[r.offset]) <= min(limit, maxOneByteVarint) {
-		return uint64(r.ReadUint8())
+	offset := r.offset
+	if offset < uint(len(r.data)) && uint64(r.data[offset]) <= min(limit, maxOneByteVarint) {
+		r.offset++
+		return uint64(r.data[offset])
 	}
-	value := r.ReadUvarint()
-	if value > limit {
-		r.Fail("%s=%d exceeds limit=%d", name, value, limit)
+	if offset+8 <= uint(len(r.data)) {
+		// A varint of up to eight bytes needs no branch on its length.
+		word := binary.LittleEndian.Uint64(r.data[offset : offset+8])
+		ends := ^word & continuationBits
+		word &= (ends ^ (ends - 1)) &^ continuationBits
+		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+		word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		if ends != 0 && word <= limit {
+			r.offset = offset + uint(bits.TrailingZeros64(ends))/8 + 1
+			return word
+		}
+	}
+	return r.readLongVarint(name, limit)
+}
+
+// readLongVarint is ReadBounded for any input.
+func (r *Reader) readLongVarint(name string, limit uint64) uint64 {
+	value, length := binary.Uvarint(r.getUnread())
+	switch {
+	case length <= 0:
+		r.Fail("varint is truncated or exceeds 64 bits")
 		return 0
+	case value > limit:
+		return r.failLimit(name, value, limit)
 	}
+	r.offset += uint(length)
 	return value
 }
 
@@ -164,6 +194,13 @@ func AppendBytes(buffer, value []byte) []byte {
 
 // ReadBytes reverses AppendBytes and AppendString. The result aliases the buffer.
 func (r *Reader) ReadBytes(limit int) []byte {
+	if offset := r.offset; offset < uint(len(r.data)) {
+		length := uint(r.data[offset])
+		if end := offset + 1 + length; length <= min(uint(limit), maxOneByteVarint) && end <= uint(len(r.data)) {
+			r.offset = end
+			return r.data[offset+1 : end : end]
+		}
+	}
 	return r.ReadRaw(int(r.ReadBounded("byte_length", uint64(limit))))
 }
 
