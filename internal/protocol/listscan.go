@@ -123,7 +123,7 @@ type ListEntry struct {
 // is committed, so it may stand for every older version. An unconfirmed one may never take effect.
 // The store files records by this result, so a change of it is a change of the disk format.
 func (k *KeyState) IsListed() bool {
-	isSettledDelete := k.State.ID.Version.Compare(k.Confirmed.Version) <= 0 && !k.State.IsLive()
+	isSettledDelete := !k.State.IsLive() && k.State.ID.Version.Compare(k.Confirmed.Version) <= 0
 	return !isSettledDelete || k.Abstention != ReplicaVoter
 }
 

@@ -97,11 +97,10 @@ func (id *StateID) Covers(other *StateID) bool {
 		}
 		return order > 0
 	}
-	return id.Metadata[RegisterHeaders].Compare(other.Metadata[RegisterHeaders]) >= 0 &&
-		id.Metadata[RegisterTags].Compare(other.Metadata[RegisterTags]) >= 0 &&
-		id.Metadata[RegisterChecksum].Compare(other.Metadata[RegisterChecksum]) >= 0 &&
-		id.Metadata[RegisterDate].Compare(other.Metadata[RegisterDate]) >= 0 &&
-		id.Metadata[RegisterStoredTime].Compare(other.Metadata[RegisterStoredTime]) >= 0
+	own, others := &id.Metadata, &other.Metadata
+	return own[RegisterHeaders].countOlder(&others[RegisterHeaders])|own[RegisterTags].countOlder(&others[RegisterTags])|
+		own[RegisterChecksum].countOlder(&others[RegisterChecksum])|own[RegisterDate].countOlder(&others[RegisterDate])|
+		own[RegisterStoredTime].countOlder(&others[RegisterStoredTime]) == 0
 }
 
 // Merge raises id to the least ID that covers both, and reports whether id changed.
@@ -113,9 +112,9 @@ func (id *StateID) Merge(other *StateID) bool {
 		*id = *other
 		return true
 	}
-	for register, timestamp := range other.Metadata {
-		if timestamp.Compare(id.Metadata[register]) > 0 {
-			id.Metadata[register] = timestamp
+	for register := range id.Metadata {
+		if id.Metadata[register].countOlder(&other.Metadata[register]) != 0 {
+			id.Metadata[register] = other.Metadata[register]
 		}
 	}
 	return true

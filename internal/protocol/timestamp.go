@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"math"
+	"math/bits"
 
 	"ecstore/internal/base/mutation"
 )
@@ -72,6 +73,13 @@ func (t MetadataTimestamp) Compare(other MetadataTimestamp) int {
 		return cmp.Compare(t.metadataNanos, other.metadataNanos)
 	}
 	return cmp.Compare(t.writer, other.writer)
+}
+
+// countOlder returns 1 if t is older than other, and otherwise 0. Unlike Compare, it has no branch.
+func (t *MetadataTimestamp) countOlder(other *MetadataTimestamp) uint64 {
+	_, borrow := bits.Sub64(t.writer, other.writer, 0)
+	_, borrow = bits.Sub64(t.metadataNanos, other.metadataNanos, borrow)
+	return borrow
 }
 
 // Advance returns a timestamp above t, and not below the wall clock.
