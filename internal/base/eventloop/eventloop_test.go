@@ -130,9 +130,9 @@ func TestDescriptorWakesABusyAndAnIdleLoop(t *testing.T) {
 	poller := &task.loop.poller
 	task.Run(func() {
 		for _, isBusy := range []bool{true, false, true} {
-			poller.pollCount, poller.windowEnd = 0, readClock()
+			poller.runDuration, poller.windowEnd = minBusyDuration-1, readClock()
 			if isBusy {
-				poller.pollCount = minBusyPollCount
+				poller.runDuration++
 			}
 			poller.beginWindow(poller.windowEnd)
 			assert.Equal(t, isBusy, poller.idleFile == nil)
@@ -143,6 +143,21 @@ func TestDescriptorWakesABusyAndAnIdleLoop(t *testing.T) {
 			}()
 			task.Wait()
 			assert.EqualValues(t, 7, TakeEvent(descriptor))
+		}
+	})
+}
+
+func TestLoopWithoutWorkGivesItsProcessorBack(t *testing.T) {
+	task := startPool(t, 1).NewTask(nil)
+	poller := &task.loop.poller
+	task.Run(func() {
+		poller.runDuration, poller.windowEnd = windowDuration, readClock()
+		poller.beginWindow(poller.windowEnd)
+		assert.Nil(t, poller.idleFile)
+		assert.NotZero(t, poller.prepareSleep(), "the sleep needs an alarm")
+		// A loop that waits for a processor counts as working, so one window may not suffice.
+		for poller.idleFile == nil {
+			task.Sleep(3 * windowDuration)
 		}
 	})
 }

@@ -114,9 +114,10 @@ func (l *loop) run() {
 
 // prepareSleep reports whether the next poll may wait.
 func (l *loop) prepareSleep() bool {
+	idleTime := l.poller.prepareSleep()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isSleeping = len(l.ready) == 0
+	l.isSleeping, l.timers.latestAlarmTime = len(l.ready) == 0, idleTime
 	if l.isSleeping {
 		l.timers.armAlarm(l.alarm)
 	}

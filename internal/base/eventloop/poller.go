@@ -14,12 +14,10 @@ import (
 )
 
 const (
-	// A loop is busy after a window with minBusyPollCount polls, which is about 300 wake-ups per second. The runtime
-	// preempts a goroutine that keeps its processor, and at that rate this costs as many wake-ups as it saves.
-	windowDuration   = 50 * time.Millisecond
-	minBusyPollCount = 48
-	// maxBusySleep bounds a sleep during which the runtime counts the loop as running.
-	maxBusySleep = 20 * time.Millisecond
+	// A loop is busy after a window in which its tasks have run for minBusyDuration, which takes about 400 wake-ups per second. The
+	// runtime preempts a goroutine that keeps its processor, and at that rate this costs as many wake-ups as it saves.
+	windowDuration  = 50 * time.Millisecond
+	minBusyDuration = 500 * time.Microsecond
 )
 
 // poller waits for the edges of descriptors. While the loop is busy, it sleeps in a raw system call and keeps its processor, so
@@ -29,8 +27,8 @@ type poller struct {
 	events     [128]unix.EpollEvent
 	eventCount int
 
-	windowEnd time.Duration
-	pollCount int
+	// runDuration is the time of the window in which the loop was awake, up to runStart.
+	windowEnd, runStart, runDuration time.Duration
 	// idleFile is nil while the loop is busy. Otherwise it is a duplicate of descriptor, which the runtime polls.
 	idleFile *os.File
 	idleConn syscall.RawConn
@@ -58,25 +56,40 @@ func (p *poller) removeDescriptor(descriptor int) {
 
 // poll may return no event even with mayWait. The result is valid until the next call.
 func (p *poller) poll(mayWait bool) []unix.EpollEvent {
-	if now := readClock(); now >= p.windowEnd {
-		p.beginWindow(now)
-	}
-	p.pollCount++
 	switch {
 	case !mayWait:
 		p.waitForEvents(0)
+		return p.events[:p.eventCount]
 	case p.idleFile == nil:
-		p.waitForEvents(maxBusySleep)
+		p.waitForEvents(noTimeout)
 	default:
 		_ = p.idleConn.Read(p.pollCallback) // The file is open, and has no deadline.
 	}
+	p.runStart = readClock()
 	return p.events[:p.eventCount]
 }
 
+// prepareSleep returns the time at which the loop must wake up to give its processor back, or 0. A timeout of
+// each sleep would program a timer each time, whereas this time changes once per window.
+func (p *poller) prepareSleep() time.Duration {
+	now := readClock()
+	p.runDuration += now - p.runStart
+	p.runStart = now
+	if now >= p.windowEnd {
+		p.beginWindow(now)
+	}
+	if p.idleFile != nil {
+		return 0
+	}
+	return p.windowEnd + windowDuration
+}
+
+const noTimeout = -1
+
 // waitForEvents also returns at a signal, by which the runtime preempts the goroutine.
-func (p *poller) waitForEvents(timeout time.Duration) (hasEvents bool) {
+func (p *poller) waitForEvents(timeoutMilliseconds int) (hasEvents bool) {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
-		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeout.Milliseconds()), 0, 0)
+		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMilliseconds), 0, 0)
 	p.eventCount = int(count)
 	if errno != 0 {
 		p.eventCount = 0
@@ -85,7 +98,7 @@ func (p *poller) waitForEvents(timeout time.Duration) (hasEvents bool) {
 }
 
 func (p *poller) beginWindow(now time.Duration) {
-	isBusy := p.pollCount >= minBusyPollCount && now < p.windowEnd+windowDuration
+	isBusy := p.runDuration*(windowDuration/minBusyDuration) >= now-(p.windowEnd-windowDuration)
 	switch {
 	case isBusy && p.idleFile != nil:
 		p.leaveRuntimePoller()
@@ -93,7 +106,7 @@ func (p *poller) beginWindow(now time.Duration) {
 		// After an error the loop stays busy, which costs only processor time.
 		p.idleFile, p.idleConn, _ = DuplicateForRuntime(p.descriptor)
 	}
-	p.windowEnd, p.pollCount = now+windowDuration, 0
+	p.windowEnd, p.runDuration = now+windowDuration, 0
 	cpuload.RestoreTimerSlack()
 }
 

@@ -19,6 +19,8 @@ type timerList struct {
 	tasks []*Task
 	// alarmTime is the expiration for which the timerfd is armed, or 0.
 	alarmTime time.Duration
+	// latestAlarmTime, unless it is 0, counts as the wakeTime of the loop itself.
+	latestAlarmTime time.Duration
 }
 
 // setWakeTime takes 0 to cancel the timer of t.
@@ -52,7 +54,7 @@ func (l *timerList) expireTimers() {
 
 // armAlarm makes the timerfd expire at the earliest wakeTime and at no other, because a needless wake-up costs more than this call.
 func (l *timerList) armAlarm(descriptor int) {
-	var earliest time.Duration
+	earliest := l.latestAlarmTime
 	for _, t := range l.tasks {
 		if earliest == 0 || t.wakeTime < earliest {
 			earliest = t.wakeTime
