@@ -62,7 +62,11 @@ type commitPacer struct {
 }
 
 // observeRead takes the time of a read that may have waited for the disk. A race loses one sample.
-func (p *commitPacer) observeRead(duration time.Duration, byteCount int) {
+//
+// The read has also waited for a processor, which takes about as long as the commit interval at that utilization. Counted as the time of
+// the disk, that would slow the commits for a minute after each overload.
+func (p *commitPacer) observeRead(duration time.Duration, byteCount int, utilization float64) {
+	duration = max(duration-cpuload.ScaleInterval(utilization, halfLoadInterval, p.maxInterval), 0)
 	if mean := p.meanRead.Load(); byteCount <= maxSampleBytes {
 		p.meanRead.Store(mean + (int64(min(duration, maxSyncSample))-mean)/readSampleCount)
 	}

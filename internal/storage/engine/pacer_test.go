@@ -37,11 +37,11 @@ func TestCommitIntervalFollowsTheDisk(t *testing.T) {
 }
 
 func TestCommitIntervalYieldsToQueuedReads(t *testing.T) {
-	pacer := commitPacer{maxInterval: 12 * time.Millisecond}
+	pacer, utilization := commitPacer{maxInterval: 12 * time.Millisecond}, 0.0
 	runGroups := func(groupCount, readCount int, readDuration time.Duration, readBytes int) (interval time.Duration) {
 		for range groupCount {
 			for range readCount {
-				pacer.observeRead(readDuration, readBytes)
+				pacer.observeRead(readDuration, readBytes, utilization)
 			}
 			pacer.observe(pacer.lastStart+50*time.Millisecond, 5)
 		}
@@ -52,6 +52,9 @@ func TestCommitIntervalYieldsToQueuedReads(t *testing.T) {
 	require.Zero(t, runGroups(200, 10, 10*time.Millisecond, MaxPieceBytes), "large reads")
 	require.Equal(t, slowReadLimit*pacer.maxInterval, runGroups(200, 10, 4*time.Millisecond, diskio.BlockBytes))
 	require.Less(t, runGroups(6000, 0, 0, 0), time.Millisecond/2, "the reads have ended")
+	pacer, utilization = commitPacer{maxInterval: pacer.maxInterval}, 0.9
+	require.Zero(t, runGroups(200, 10, 4*time.Millisecond, diskio.BlockBytes), "reads that wait for a processor")
+	require.Equal(t, slowReadLimit*pacer.maxInterval, runGroups(200, 10, 10*time.Millisecond, diskio.BlockBytes), "a slow disk beside busy processors")
 }
 
 func TestCommitIntervalFollowsTheProcessors(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"ecstore/internal/base/cpuload"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
 )
@@ -121,7 +122,7 @@ func (s *Store) readSegment(g *segment, buffer []byte, offset int64) error {
 	if g.tier.isBulk() {
 		s.bulk.readCount.Add(1)
 	} else {
-		s.committer.pacer.observeRead(s.getUptime()-start, len(buffer))
+		s.committer.pacer.observeRead(s.getUptime()-start, len(buffer), cpuload.GetUtilization())
 	}
 	if count == len(buffer) {
 		return nil
