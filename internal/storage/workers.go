@@ -120,6 +120,7 @@ func (p *workerPool) dispatchAndUnlock() {
 
 func (p *workerPool) runTasks() {
 	for t := range p.admitted {
+		cpuload.RestoreTimerSlack()
 		t.run()
 		p.mutex.Lock()
 		p.runningCounts[t.priority]--

@@ -31,7 +31,7 @@ func SlowRuntimeMonitor() {
 }
 
 // RestoreTimerSlack keeps the timers and the scheduler prompt on the calling thread. It costs one trivial system call. Work that
-// recurs on any thread calls it, such as each sync.
+// recurs on any thread calls it, such as each task of a worker.
 func RestoreTimerSlack() {
 	if slack := originalSlack.Load(); slack != 0 {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
