@@ -30,7 +30,7 @@ type Config struct {
 	Identity Identity
 	// PartitionCount is that of the cluster map.
 	PartitionCount int
-	// Store configures the store. Open sets its Boot, and its InjectFault if Faults is not nil.
+	// Store configures the store. Open sets its Boot, and its InjectFault and GetSyncDelay if Faults is not nil.
 	Store  engine.Options
 	Faults *fault.Injector
 	// GetWallTime defaults to Faults.Now.
@@ -84,6 +84,7 @@ func Open(config Config) (*Server, error) {
 	config.Store.Boot, config.Store.PartitionCount = s.boot, config.PartitionCount
 	if config.Faults != nil {
 		config.Store.InjectFault = func(operation engine.FileOperation) error { return injectFileFault(config.Faults, operation) }
+		config.Store.GetSyncDelay = config.Faults.GetSyncDelay
 	}
 	var err error
 	if s.store, err = engine.Open(config.Store); err != nil {
@@ -107,8 +108,6 @@ func injectFileFault(faults *fault.Injector, operation engine.FileOperation) err
 		return syscall.ENOSPC
 	case operation == engine.FileSync && faults.HasSyncError():
 		return syscall.EIO
-	case operation == engine.FileSync:
-		time.Sleep(faults.GetSyncDelay())
 	}
 	return nil
 }

@@ -30,5 +30,6 @@ func (w *logWriter) writeAndSync(data []byte) error {
 	if err := c.syncThread.WriteAndSync(w.active.descriptor.Load(), data, int64(w.offset)); err != nil {
 		return fmt.Errorf("%s: %w", w.active.getPath(), err)
 	}
+	c.task.Sleep(c.store.options.getSyncDelay(FileSync))
 	return diskio.CheckFault(injectFault, FileSync)
 }

@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
@@ -43,6 +45,31 @@ func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 			require.NoError(t, waiter.Wait(nil))
 		})
 	}
+}
+
+func TestInjectedSyncDelayLeavesTheLoopRunning(t *testing.T) {
+	const delay = 5 * time.Millisecond
+	options := newManualOptions(diskio.DefaultFS)
+	options.Directory = t.TempDir()
+	s := openStoppedStore(t, options)
+	other, hasOtherRun := options.Loops.NewTask(nil), false
+	s.options.GetSyncDelay = func() time.Duration {
+		other.Wake()
+		return delay
+	}
+	s.options.InjectFault = func(operation FileOperation) error {
+		assert.True(t, operation != FileSync || hasOtherRun)
+		return nil
+	}
+	s.background.Go(s.committer.run)
+	waiter, start := NewWaiter(), time.Now()
+	other.Run(func() {
+		assert.NoError(t, s.Submit("key", testPartition, newCommit(1), nil, waiter))
+		other.Wait()
+		hasOtherRun = true
+	})
+	require.NoError(t, waiter.Wait(nil))
+	require.GreaterOrEqual(t, time.Since(start), delay)
 }
 
 func TestFailedGroupOnTheSyncThreadIsNeitherAcknowledgedNorReplayed(t *testing.T) {

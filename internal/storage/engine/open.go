@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"syscall"
+	"time"
 
 	"ecstore/internal/storage/engine/diskio"
 )
@@ -42,7 +43,10 @@ func openStopped(options Options) (*Store, error) {
 		return nil, err
 	}
 	if options.InjectFault != nil {
-		options.FS = diskio.WrapWithFaults(options.FS, options.InjectFault)
+		options.FS = diskio.WrapWithFaults(options.FS, func(operation FileOperation) error {
+			time.Sleep(options.getSyncDelay(operation))
+			return options.InjectFault(operation)
+		})
 	}
 	if _, err := inspectPairing(&options); err != nil {
 		return nil, err

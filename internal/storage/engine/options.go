@@ -93,8 +93,10 @@ type Options struct {
 	// AllowsReadOnly lets Open succeed on a disk that fails writes, with a store that refuses every change.
 	// The last changes that such a store reports may not be durable.
 	AllowsReadOnly bool
-	// InjectFault, if set, is called before every write and sync. An error fails that call.
+	// InjectFault, if set, is called for every write and sync. An error fails that call. With Loops, it must not block.
 	InjectFault func(FileOperation) error
+	// GetSyncDelay, if set, returns the time that is added to a sync. It requires InjectFault.
+	GetSyncDelay func() time.Duration
 	// OnFailure, if set, is called once, on a new goroutine, when the store must be closed. After
 	// ErrIndexDamaged the affected keys return ErrCorrupt until the next Open. After ErrDirectoryMissing
 	// and ErrUnknownFormat every change fails.
@@ -130,6 +132,14 @@ func (o *Options) setDefaults() {
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Second)
 	o.MaxCommitInterval = cmp.Or(o.MaxCommitInterval, 12*time.Millisecond)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+}
+
+// getSyncDelay returns the injected delay of operation.
+func (o *Options) getSyncDelay(operation FileOperation) time.Duration {
+	if operation != FileSync || o.GetSyncDelay == nil {
+		return 0
+	}
+	return o.GetSyncDelay()
 }
 
 func (o *Options) validate() error {
