@@ -17,6 +17,10 @@ import (
 	"ecstore/internal/s3api/s3err"
 )
 
+// maxTagTimeLead bounds the distance by which the tags of a stamp may be in the future. Each later update of those tags needs
+// a higher timestamp, which must not overflow. The limit is generous, because the source may once have had wrong clocks.
+const maxTagTimeLead = 100 * 365 * 24 * time.Hour
+
 // computeOrigin returns the identity of bucket itself for the empty key.
 func computeOrigin(bucket *catalog.Bucket, key string) stamp.Origin {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(bucket.FormatKey(key)), uint64(bucket.Created.UnixNano())))
@@ -81,6 +85,9 @@ func (s *Server) parseStamp(r *request) error {
 	}
 	if write.Origin == (stamp.Origin{}) {
 		return s3err.InvalidArgument.Errorf("%s has no origin; expected the value of %s", stamp.WriteParameter, stamp.Header)
+	}
+	if limit := r.now.Add(maxTagTimeLead); write.Tags.Nanos() > uint64(limit.UnixNano()) {
+		return s3err.InvalidArgument.Errorf("the tag timestamp %d of %s is later than %s", write.Tags.Nanos(), stamp.WriteParameter, limit.UTC().Format(time.DateOnly))
 	}
 	if _, hasVersion := r.query.Lookup("versionId"); hasVersion {
 		return s3err.InvalidArgument.Errorf("%s applies only to the current version, and excludes versionId", stamp.WriteParameter)

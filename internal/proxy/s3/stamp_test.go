@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -64,6 +65,16 @@ func TestStampedWritesCommute(t *testing.T) {
 	otherSource.Origin[0]++
 	f.requireStatus(200, f.putStamped(otherSource, "other source", ""))
 	f.requireContent("a", []byte("other source"))
+}
+
+func TestStampThatNoTagUpdateCouldFollowIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.requireStatus(200, f.putStamped(newStamp(2, 5), "tile", ""))
+	for _, nanos := range []uint64{math.MaxUint64, math.MaxInt64} {
+		f.requireError(400, "InvalidArgument", f.putStampedTag(newStamp(2, nanos), "last"))
+		f.requireError(400, "InvalidArgument", f.putStamped(newStamp(3, nanos), "last", ""))
+	}
+	f.requireStatus(200, f.putStampedTag(newStamp(2, uint64(time.Now().AddDate(10, 0, 0).UnixNano())), "wrong clock"))
 }
 
 func TestEqualStampRepairsOnlyTheStateThatItsWriterHasSeen(t *testing.T) {
