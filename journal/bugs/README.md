@@ -116,6 +116,8 @@ Older files use [older terms](../README.md).
 
 ## The S3 API
 
+- [A stamp could make later tag updates invisible](stamp-exhausts-tag-timestamps.md)
+- [A signature and some denials restricted less than they seemed to](restrictions-without-effect.md)
 - [A host name with a final dot selected another bucket](absolute-host-name.md)
 - [A CORS document in another encoding was stored corrupted](cors-encoding.md)
 - [GDAL took the early 200 of a long copy for success](gdal-takes-heartbeat-for-success.md)

@@ -49,6 +49,21 @@ func TestSignatureCoversRequest(t *testing.T) {
 	f.requireError(403, "SignatureDoesNotMatch", f.sendRequest(newSigned(time.Now())))
 }
 
+func TestHolderOfASignatureCannotAddAnExtensionHeader(t *testing.T) {
+	f := newFixture(t)
+	sendWithUnsignedHeader := func(name string) response {
+		request := signRequest(t, f.newRequest("DELETE", "/tiles/a", ""), time.Now())
+		request.Header.Set(name, "true")
+		return f.sendRequest(request)
+	}
+	for _, name := range []string{"X-Ecstore-Discard-Current", "X-Ecstore-History-Interval", "X-Ecstore-Unknown"} {
+		f.requireError(403, "AccessDenied", sendWithUnsignedHeader(name))
+	}
+	for _, name := range []string{"X-Ecstore-Unconfirmed-Client", "X-Ecstore-Unconfirmed-Body", "X-Ecstore-Interim-Responses", "X-Ecstore-Heartbeat"} {
+		f.requireStatus(204, sendWithUnsignedHeader(name))
+	}
+}
+
 func TestPresignedURLs(t *testing.T) {
 	var clockOffset atomic.Int64
 	f := newFixture(t, func(config *s3.Config) {

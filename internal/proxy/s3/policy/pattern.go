@@ -36,6 +36,8 @@ func compilePatterns(patterns []string, hasWildcards bool) (set patternSet, err 
 	return set, nil
 }
 
+func (s patternSet) isEmpty() bool { return len(s.literals)+len(s.prefixes) == 0 && s.wildcards == nil }
+
 func (s patternSet) matchSubject(subject string) bool {
 	return slices.Contains(s.literals, subject) ||
 		slices.ContainsFunc(s.prefixes, func(prefix string) bool { return strings.HasPrefix(subject, prefix) }) ||

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/s3api/s3err"
 )
 
@@ -94,6 +95,15 @@ func (s *statement) compileSessionRule() (rule sessionRule, err error) {
 	if rule.prefixes, err = s.compileConditions(); err != nil {
 		return rule, err
 	}
+	if slices.ContainsFunc(rule.prefixes, patternSet.isEmpty) {
+		return rule, s3err.MalformedPolicy.Errorf("condition s3:prefix has no value")
+	}
+	patterns, err := parseSessionResources(s.Resource)
+	if err != nil {
+		return rule, err
+	}
+	const resourceRule = "an action on objects requires BUCKET/KEY, s3:ListAllMyBuckets requires *, and any other action BUCKET"
+	var ineffectiveName string
 	for _, name := range s.Action {
 		actions, err := expandActionName(name)
 		if err != nil {
@@ -102,13 +112,23 @@ func (s *statement) compileSessionRule() (rule sessionRule, err error) {
 		if len(rule.prefixes) > 0 && actions&^PrefixActions != 0 {
 			return rule, s3err.MalformedPolicy.Errorf("condition s3:prefix does not apply to Action %.64q", name)
 		}
+		if !canApply(actions, patterns) {
+			ineffectiveName = name
+		}
 		rule.actions |= actions
+	}
+	if !canApply(rule.actions, patterns) {
+		return rule, s3err.MalformedPolicy.Errorf("no Action of a statement applies to its Resource %.128q; %s", s.Resource[0], resourceRule)
+	}
+	// Such a denial would protect nothing, whereas such a permission is harmless and common.
+	if rule.isDeny && ineffectiveName != "" {
+		return rule, s3err.MalformedPolicy.Errorf("the denied Action %.64q applies to no Resource of its statement; %s", ineffectiveName, resourceRule)
 	}
 	// As in AWS, HeadBucket requires s3:ListBucket.
 	if rule.actions&ListBucket != 0 {
 		rule.actions |= ProbeBucket
 	}
-	rule.resources, err = compileSessionResources(s.Resource, rule.actions)
+	rule.resources, err = compilePatterns(patterns, true)
 	return rule, err
 }
 
@@ -129,21 +149,26 @@ func expandActionName(name string) (actions Action, _ error) {
 	return actions, nil
 }
 
-// compileSessionResources refuses resources to which none of actions can apply, because such a denial would protect nothing.
-func compileSessionResources(resources []string, actions Action) (patternSet, error) {
-	var patterns []string
+// parseSessionResources returns the patterns of resources, without their resourcePrefix.
+func parseSessionResources(resources []string) (patterns []string, _ error) {
 	for _, resource := range resources {
 		pattern, hasPrefix := strings.CutPrefix(resource, resourcePrefix)
 		if resource != "*" && (!hasPrefix || pattern == "") {
-			return patternSet{}, s3err.MalformedPolicy.Errorf(`Resource %.128q is not "*", %sBUCKET or %[2]sBUCKET/KEY`, resource, resourcePrefix)
+			return nil, s3err.MalformedPolicy.Errorf(`Resource %.128q is not "*", %sBUCKET or %[2]sBUCKET/KEY`, resource, resourcePrefix)
+		}
+		if bucketName, _, _ := strings.Cut(pattern, "/"); !strings.ContainsAny(bucketName, "*?$") && !catalog.IsValidBucketName(bucketName) {
+			return nil, s3err.MalformedPolicy.Errorf("Resource %.128q has an invalid bucket name", resource)
 		}
 		patterns = append(patterns, pattern)
 	}
-	isApplicable := func(pattern string) bool {
-		return actions&ObjectActions != 0 && strings.ContainsAny(pattern, "/*?") || actions&^ObjectActions != 0 && !strings.Contains(pattern, "/")
-	}
-	if !slices.ContainsFunc(patterns, isApplicable) {
-		return patternSet{}, s3err.MalformedPolicy.Errorf("no Action of a statement applies to its Resource %.128q; an action on objects requires BUCKET/KEY, and any other BUCKET", resources[0])
-	}
-	return compilePatterns(patterns, true)
+	return patterns, nil
+}
+
+// canApply reports whether one of actions can match one of the resource patterns.
+func canApply(actions Action, patterns []string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		return actions&ObjectActions != 0 && strings.ContainsAny(pattern, "/*?") ||
+			actions&^(ObjectActions|ListBuckets) != 0 && !strings.Contains(pattern, "/") ||
+			actions&ListBuckets != 0 && strings.Trim(pattern, "*") == ""
+	})
 }

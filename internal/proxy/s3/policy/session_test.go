@@ -75,3 +75,22 @@ func TestSessionPolicyRefusesWhatItDoesNotUnderstand(t *testing.T) {
 		require.ErrorContains(t, err, expected, members)
 	}
 }
+
+func TestSessionPolicyRefusesADenialThatCanMatchNothing(t *testing.T) {
+	for members, expected := range map[string]string{
+		`"Action": ["s3:ListBucket", "s3:GetObject"], "Resource": "arn:aws:s3:::tiles"`:              `Action "s3:GetObject"`,
+		`"Action": ["s3:ListBucket", "s3:GetObject"], "Resource": "arn:aws:s3:::tiles/secret/*"`:     `Action "s3:ListBucket"`,
+		`"Action": "s3:ListAllMyBuckets", "Resource": "arn:aws:s3:::tiles"`:                          "no Action",
+		`"Action": "s3:GetObject", "Resource": "arn:aws:s3:::Tiles/*"`:                               "bucket name",
+		`"Action": "s3:GetObject", "Resource": "arn:aws:s3:::/tiles/*"`:                              "bucket name",
+		`"Action": "s3:ListBucket", "Resource": "*", "Condition": {"StringLike": {"s3:prefix": []}}`: "no value",
+	} {
+		_, err := parseStatementList(`{"Effect": "Deny", ` + members + "}")
+		require.ErrorContains(t, err, expected, members)
+	}
+	_, err := parseStatementList(`
+		{"Effect": "Deny", "Action": ["s3:GetObject", "s3:Put*"], "Resource": ["arn:aws:s3:::tiles", "arn:aws:s3:::tiles/*"]},
+		{"Effect": "Deny", "Action": "s3:*", "Resource": "arn:aws:s3:::layers-*/secret/*"},
+		{"Effect": "Allow", "Action": ["s3:ListBucket", "s3:GetObject"], "Resource": "arn:aws:s3:::tiles/*"}`)
+	require.NoError(t, err)
+}

@@ -124,19 +124,27 @@ func (v *Verifier) Verify(request *Request, signature *Signature, secret string)
 }
 
 // checkSignedHeaders keeps the holder of a signature from adding headers that change its effect.
-// The payload hash is signed separately, and CloudFront adds x-amz-cf-id on the way.
 func checkSignedHeaders(headers httpheader.List, signedHeaders string) error {
 	if !containsName(signedHeaders, "host") {
 		return s3err.AccessDenied.Errorf("the host header must be signed")
 	}
 	for _, header := range headers {
-		needsSignature := header.Name == TaggingLengthHeader ||
-			strings.HasPrefix(header.Name, "x-amz-") && header.Name != "x-amz-content-sha256" && header.Name != "x-amz-cf-id"
-		if needsSignature && !containsName(signedHeaders, header.Name) {
+		if needsSignature(header.Name) && !containsName(signedHeaders, header.Name) {
 			return s3err.AccessDenied.Errorf("header %.64q is present but not signed", header.Name)
 		}
 	}
 	return nil
+}
+
+// needsSignature is true for every header of S3 and of its extensions, so that a new one is protected by default.
+func needsSignature(headerName string) bool {
+	switch headerName {
+	case "x-amz-content-sha256":
+		return false // The payload hash is signed separately.
+	case "x-amz-cf-id", "x-ecstore-heartbeat", "x-ecstore-interim-responses", "x-ecstore-unconfirmed-body", "x-ecstore-unconfirmed-client":
+		return false // A CDN or a load balancer adds these on the way, and they affect only the timing of a request.
+	}
+	return strings.HasPrefix(headerName, "x-amz-") || strings.HasPrefix(headerName, "x-ecstore-")
 }
 
 func containsName(signedHeaders, name string) bool {
