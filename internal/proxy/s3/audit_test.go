@@ -7,11 +7,13 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/proxy/s3/multipart"
 )
 
 // auditTrail receives the lines of a logger whose level hides every other line.
@@ -36,6 +38,18 @@ func (a auditTrail) requireLine(expected map[string]any) (line map[string]any) {
 		require.Equal(a, fmt.Sprint(value), fmt.Sprint(line[name]), "%s in %v", name, line)
 	}
 	return line
+}
+
+func TestAuditLogHasExpiredUploads(t *testing.T) {
+	f, trail := newFixture(t), newAuditTrail(t)
+	u := f.createUpload("a\nb", "", "")
+	for _, maxAge := range []time.Duration{time.Hour, time.Nanosecond} {
+		expiry := &multipart.Expiry{Catalog: f.catalog, Default: maxAge, AuditLogger: slog.New(slog.NewJSONHandler(trail.lines, nil))}
+		_, err := multipart.CollectUploads(t.Context(), f.store, expiry)
+		require.NoError(t, err)
+	}
+	require.Len(t, trail.lines, 1)
+	trail.requireLine(map[string]any{"msg": "upload expired", "bucket": "tiles", "key": "a\nb", "upload_id": *u.id})
 }
 
 func TestAuditLogHasChangesAndDenials(t *testing.T) {

@@ -57,6 +57,6 @@ func (e *Expiry) getAbortTime(ctx context.Context, storeKey string, initiated ti
 func (e *Expiry) logExpiry(upload Upload) {
 	if e.AuditLogger != nil {
 		bucketName, key, _ := catalog.ParseKey(upload.Key)
-		e.AuditLogger.Info("upload expired", "bucket", bucketName, "key", key, "upload_id", upload.ID)
+		e.AuditLogger.Info("upload expired", "bucket", bucketName, "key", key, "upload_id", upload.ID.String())
 	}
 }
