@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	MaxTagReservationAge = time.Second
 	// maxTagReservations bounds the memory of TagReservations. Further updates take a round for their reservation.
 	maxTagReservations = 1 << 16
+	// maxFreeTagEntries exceeds the confirms that arrive together.
+	maxFreeTagEntries = 1 << 10
 )
 
 // TagReservation is the merge of the tag timestamps that are reserved for one key. Its version is committed.
@@ -33,8 +36,6 @@ type TagReservation struct {
 	timestamp MetadataTimestamp
 	// uptime is that of the server at the latest merge.
 	uptime time.Duration
-	// hasMarker says that the server has synced a marker that covers the reservation.
-	hasMarker bool
 }
 
 func (r *TagReservation) getStateID() StateID {
@@ -58,7 +59,15 @@ type TagReservations struct {
 	generation atomic.Uint64
 
 	mutex   sync.Mutex
-	entries map[string]*TagReservation
+	entries map[string]*tagEntry
+	// freeEntries is a stack, so that a new reservation gets memory that is still in the processor's cache.
+	freeEntries []*tagEntry
+}
+
+// tagEntry also backs its key in TagReservations.entries, if that fits.
+type tagEntry struct {
+	TagReservation
+	inlineKey [64]byte
 }
 
 // GetCeiling returns the highest timestamp that may be reserved, in nanoseconds.
@@ -81,9 +90,6 @@ func (t *TagReservations) GetGeneration() uint64 { return t.generation.Load() }
 // Report follows k.Report. It adds the reservation of the key to the reply to a first read or a guarding ballot, and then makes the
 // one that request proposes. If it returns false, k may be outdated, and the reply has to be built again. p is the view of the reply.
 func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, reply *Reply, generation uint64) (isCurrent bool) {
-	if request.Kind == RequestCommit && k.State.ID.Metadata[RegisterTags].metadataNanos != 0 {
-		t.recordMarker(request.Key, &k.State.ID)
-	}
 	isGuard := request.Kind == RequestBallot && k.Consensus != nil && !k.Consensus.Guarded.IsZero()
 	if !isGuard && (request.Kind != RequestRead || !request.NeedsWallClock) {
 		return true
@@ -113,22 +119,23 @@ func (t *TagReservations) Report(p *Partition, k *KeyState, request *Request, re
 	if entry == nil {
 		entry = t.addEntry(request.Key)
 	}
-	*entry = TagReservation{Partition: request.Partition, version: reserved.Version, timestamp: reserved.Metadata[RegisterTags], uptime: reply.Clock.Uptime}
+	entry.TagReservation = TagReservation{Partition: request.Partition, version: reserved.Version, timestamp: reserved.Metadata[RegisterTags], uptime: reply.Clock.Uptime}
 	reply.IsReserved = true
 	return true
 }
 
-// addEntry requires the mutex. key may alias a buffer. A short one shares the allocation of its entry.
-func (t *TagReservations) addEntry(key string) *TagReservation {
+// addEntry requires the mutex. key may alias a buffer.
+func (t *TagReservations) addEntry(key string) (entry *tagEntry) {
 	if t.entries == nil {
-		t.entries = make(map[string]*TagReservation)
+		t.entries = make(map[string]*tagEntry)
 	}
-	allocation := new(struct {
-		entry     TagReservation
-		inlineKey [56]byte
-	})
-	t.entries[buffer.AliasString(append(allocation.inlineKey[:0], key...))] = &allocation.entry
-	return &allocation.entry
+	if last := len(t.freeEntries) - 1; last >= 0 {
+		entry, t.freeEntries = t.freeEntries[last], t.freeEntries[:last]
+	} else {
+		entry = new(tagEntry)
+	}
+	t.entries[buffer.AliasString(append(entry.inlineKey[:0], key...))] = entry
+	return entry
 }
 
 // mayReserve requires the mutex. An update that is refused here stores its reservation with a RequestReserve.
@@ -147,33 +154,38 @@ func (t *TagReservations) mayReserve(p *Partition, k *KeyState, request *Request
 	return isCommitted && !isGuarded && isBounded && followsVersion
 }
 
-func (t *TagReservations) recordMarker(key string, id *StateID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if entry := t.entries[key]; entry != nil && id.Covers(new(entry.getStateID())) {
-		entry.hasMarker = true
-	}
-}
-
 // ReleaseConfirmed takes each admitted mutation of key. Like a stored reservation, one in memory needs both a marker and a confirm
-// that cover it: a server that has missed the commit would otherwise show neither the update nor its reservation.
-func (t *TagReservations) ReleaseConfirmed(key string, m *Mutation) {
-	if m.Kind == MutationConfirm && m.Confirmed.Metadata[RegisterTags].metadataNanos != 0 {
-		t.removeCovered(key, &m.Confirmed, !mutation.IsDisabled("a reservation in memory stays until the server has the marker"))
+// that cover it: a server that has missed the commit would otherwise show neither the update nor its reservation. A complete state
+// is on every server. For any other, getStoredID returns the ID of the synced state of key, or an older one.
+func (t *TagReservations) ReleaseConfirmed(key string, m *Mutation, getStoredID func() StateID) {
+	if m.Kind != MutationConfirm || m.Confirmed.Metadata[RegisterTags].metadataNanos == 0 {
+		return
 	}
+	covering := &m.Confirmed
+	if !m.Complete && !mutation.IsDisabled("a reservation in memory stays until the server has the marker") {
+		if stored := getStoredID(); !stored.Covers(covering) {
+			return
+		}
+	}
+	t.removeCovered(key, covering)
 }
 
 // ReleaseStored removes the reservation of key if it is still stored, whose GetMutation must have become durable or not exist.
 func (t *TagReservations) ReleaseStored(key string, stored *TagReservation) {
-	t.removeCovered(key, new(stored.getStateID()), false)
+	t.removeCovered(key, new(stored.getStateID()))
 }
 
-func (t *TagReservations) removeCovered(key string, id *StateID, needsMarker bool) {
+func (t *TagReservations) removeCovered(key string, id *StateID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry := t.entries[key]; entry != nil && (entry.hasMarker || !needsMarker) && id.Covers(new(entry.getStateID())) {
-		delete(t.entries, key)
-		t.generation.Add(1)
+	entry := t.entries[key]
+	if entry == nil || !id.Covers(new(entry.getStateID())) {
+		return
+	}
+	delete(t.entries, key)
+	t.generation.Add(1)
+	if len(t.freeEntries) < maxFreeTagEntries {
+		t.freeEntries = append(t.freeEntries, entry)
 	}
 }
 
@@ -187,11 +199,12 @@ func (t *TagReservations) ListReservations(isSelected func(*TagReservation) bool
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, entry := range t.entries {
-		if isSelected(entry) {
+		if isSelected(&entry.TagReservation) {
 			if selected == nil {
 				selected = make(map[string]TagReservation)
 			}
-			selected[key] = *entry
+			// The entry, and with it the memory of key, may be reused.
+			selected[strings.Clone(key)] = entry.TagReservation
 		}
 	}
 	return selected, len(selected) < len(t.entries)

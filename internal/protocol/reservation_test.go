@@ -51,13 +51,22 @@ func TestConfirmKeepsTheTagReservationOfAServerWithoutTheMarker(t *testing.T) {
 	f := newTagFixture()
 	f.proposeTags(100, StateID{})
 	confirm := Mutation{Kind: MutationConfirm, Confirmed: f.proposeTags(0, StateID{}).Consensus.Reserved.Update}
-	f.ReleaseConfirmed("", &confirm)
+	getStoredID := func() StateID { return f.record.State.ID }
+	f.ReleaseConfirmed("", &confirm, getStoredID)
 	require.NotNil(t, f.proposeTags(0, StateID{}).Consensus)
 	f.record.State.ID = confirm.Confirmed
-	f.buildReply(Request{Kind: RequestCommit}, 0)
 	require.NotNil(t, f.proposeTags(0, StateID{}).Consensus)
-	f.ReleaseConfirmed("", &confirm)
+	f.ReleaseConfirmed("", &confirm, getStoredID)
 	require.Nil(t, f.proposeTags(0, StateID{}).Consensus)
+}
+
+func TestListedTagReservationKeepsItsKeyWhenTheEntryIsReused(t *testing.T) {
+	f := newTagFixture()
+	f.buildReply(Request{Kind: RequestRead, Key: "first", NeedsWallClock: true, ProposedNanos: 100}, f.GetGeneration())
+	listed, _ := f.ListReservations(func(*TagReservation) bool { return true })
+	f.ReleaseStored("first", new(listed["first"]))
+	f.buildReply(Request{Kind: RequestRead, Key: "other", NeedsWallClock: true, ProposedNanos: 100}, f.GetGeneration())
+	require.Contains(t, listed, "first")
 }
 
 func TestReadThatHasMissedAGuardIsRepeated(t *testing.T) {

@@ -113,6 +113,14 @@ func (e *exchange) reportTagReservation(state *protocol.KeyState) (isCurrent boo
 	return isCurrent
 }
 
+// getCachedID returns the ID of the state of the key of e, or zero if that needs the disk. The sweep then releases the reservation.
+func (e *exchange) getCachedID() protocol.StateID {
+	if e.server.store.ViewState(&e.key, &e.viewBuffer, engine.ViewPrecedesChange) != nil {
+		return protocol.StateID{}
+	}
+	return e.viewBuffer.State.State.ID
+}
+
 func (s *Server) scheduleTagSweep() {
 	if !s.tags.isSweepScheduled.Load() && s.tags.isSweepScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(protocol.MaxTagReservationAge, s.sweepTagReservations)
