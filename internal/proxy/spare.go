@@ -1,6 +1,9 @@
 package proxy
 
-import "ecstore/internal/protocol"
+import (
+	"ecstore/internal/base/ablation"
+	"ecstore/internal/protocol"
+)
 
 // meanRequestLimit ends the spare vote when misses, hedges and disagreements already add load.
 const meanRequestLimit = 6
@@ -16,10 +19,12 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum
 	}
-	if p.meanRequests.getMean() < meanRequestLimit {
-		return 1
+	if ablation.IsActive(ablation.NoSpareVote) {
+		return 0
+	} else if ablation.IsActive(ablation.NineVotes) {
+		return 4
 	}
-	return 0
+	return 1
 }
 
 // chooseJitterSpareVotes returns the least spare votes while replies are often late. A read without cached bytes

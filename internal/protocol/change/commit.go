@@ -1,6 +1,7 @@
 package change
 
 import (
+	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
@@ -208,6 +209,9 @@ func (c *committer) advanceCommit() {
 		request.Confirmed, request.Complete = c.state.ID, isComplete
 		for slot := range protocol.AllSlots.All() {
 			c.SendRequest(slot, quorum.TagConfirm)
+			if ablation.IsActive(ablation.DuplicateConfirms) {
+				c.SendRequest(slot, quorum.TagConfirm)
+			}
 		}
 		c.confirmSent = true
 	}
