@@ -1,9 +1,6 @@
 package proxy
 
-import (
-	"ecstore/internal/base/ablation"
-	"ecstore/internal/protocol"
-)
+import "ecstore/internal/protocol"
 
 // meanRequestLimit ends the spare vote when misses, hedges and disagreements already add load.
 const meanRequestLimit = 6
@@ -19,12 +16,10 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum
 	}
-	if ablation.IsActive(ablation.NoSpareVote) {
-		return 0
-	} else if ablation.IsActive(ablation.NineVotes) {
-		return 4
+	if p.meanRequests.getMean() < meanRequestLimit {
+		return 1
 	}
-	return 1
+	return 0
 }
 
 // chooseJitterSpareVotes returns the least spare votes while replies are often late. A read without cached bytes

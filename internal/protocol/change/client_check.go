@@ -3,7 +3,6 @@ package change
 import (
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 )
@@ -41,7 +40,7 @@ func (c *committer) hasEarlierProof() bool {
 	if !mutation.IsDisabled("an earlier proof holds only for a kept proposal") {
 		uncontended &= c.proposal.holders
 	}
-	return !ablation.IsActive(ablation.AlwaysProbe) && uncontended.Count() >= requiredCount && !mutation.IsDisabled("an uncontended change needs no probe")
+	return uncontended.Count() >= requiredCount && !mutation.IsDisabled("an uncontended change needs no probe")
 }
 
 // pollBaseProof reports whether c may propose a successor of its base. If not, the next call is due after the

@@ -1,7 +1,6 @@
 package change
 
 import (
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
@@ -209,9 +208,6 @@ func (c *committer) advanceCommit() {
 		request.Confirmed, request.Complete = c.state.ID, isComplete
 		for slot := range protocol.AllSlots.All() {
 			c.SendRequest(slot, quorum.TagConfirm)
-			if ablation.IsActive(ablation.DuplicateConfirms) {
-				c.SendRequest(slot, quorum.TagConfirm)
-			}
 		}
 		c.confirmSent = true
 	}

@@ -3,7 +3,6 @@ package change
 import (
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
@@ -135,13 +134,7 @@ func (u *Update) getProposedTags() protocol.MetadataTimestamp {
 
 // sendProposals follows the start of the Read, whose requests have the proposal too. The further replies need no marker.
 func (u *Update) sendProposals() {
-	slotCount := tagProposalSlotCount
-	if ablation.IsActive(ablation.TenTagProposals) {
-		slotCount = 10
-	} else if ablation.IsActive(ablation.FourteenTagProposals) {
-		slotCount = 14
-	}
-	slots := u.ChooseSlots(protocol.AllSlots&^u.proposal.pending, slotCount-u.proposal.pending.Count())
+	slots := u.ChooseSlots(protocol.AllSlots&^u.proposal.pending, tagProposalSlotCount-u.proposal.pending.Count())
 	request := u.PrepareRequest(protocol.RequestRead)
 	request.NeedsWallClock, request.Known = true, u.options.Known.ID
 	request.ProposedNanos, request.ProposedWriter = u.getProposedTags().Parts()

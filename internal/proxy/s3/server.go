@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/audit"
 	"ecstore/internal/base/format"
 	"ecstore/internal/base/timeout"
@@ -153,7 +152,6 @@ func (s *Server) checkClusterVersion() error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
-	ablation.RequestCount.Add(1)
 	r := s.requests.Get().(*request)
 	*r = request{Exchange: exchange, server: s, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
