@@ -70,6 +70,41 @@ func TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted(t *testing.T) {
 	f.requireContent("a", []byte("live"))
 }
 
+// The response to the first DELETE proves that the client was connected, but only before the later PUT.
+//
+//mutation:requires a local bound needs a later reading
+func TestChangeOnAReusedConnectionReplacesNoLaterPut(t *testing.T) {
+	t.Parallel()
+	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now)
+	arrived, resumed, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store = hookedDeleteStore{store, func(key string, client object.Client) error {
+			if _, hasProof := client.GetProofAge(); !hasProof {
+				return store.Delete(key, client)
+			}
+			close(arrived)
+			<-resumed
+			err := store.Delete(key, client)
+			results <- err
+			return err
+		}}
+	})
+	f.putObject("a", []byte("first"))
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, signRequest(t, f.newRequest("DELETE", "/tiles/other", ""), time.Now()).Write(connection))
+	_, err = http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.NoError(t, signRequest(t, f.newRequest("DELETE", "/tiles/a", ""), time.Now()).Write(connection))
+	<-arrived
+	testport.DropPackets(t, connection)
+	f.putObject("a", []byte("later"))
+	close(resumed)
+	require.Error(t, <-results)
+	f.requireContent("a", []byte("later"))
+}
+
 func TestResponseIsIntactAfterItsProbes(t *testing.T) {
 	for _, c := range []struct {
 		objectChange
