@@ -115,3 +115,14 @@ func TestKeyStateConvergesInAnyOrderOfCommits(t *testing.T) {
 		}
 	})
 }
+
+func TestCoversComparesEachRegister(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		id, other := stateGenerator.Draw(t, "first").ID, stateGenerator.Draw(t, "second").ID
+		expected := true
+		for register := range TimestampCount {
+			expected = expected && id.CompareRegister(&other, register) >= 0
+		}
+		require.Equal(t, expected, id.Covers(&other))
+	})
+}
