@@ -34,6 +34,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Failed changes and dead requests](failed-changes.md): how the effect of a failed change is bounded.
 - [One probe of a client](one-probe.md): when a proxy checks that the client of a change still waits.
 - [Concurrent changes of one key](shared-writes.md): how the changes of a hot key share a round.
+- [The messages of an operation](messages-per-operation.md): what each operation sends, what a message is worth, and how most changes lost their probe.
 - [Two rounds for a change](two-rounds.md): how the reservation moved into the first round, and what remains of a change's cost.
 - [One round or two for a tag update](tag-update-rounds.md): whether a tag update can skip its read.
 - [The checksum of a self-copy](annex.md): why the checksum has a register of its own.
