@@ -13,11 +13,11 @@ import (
 // changePrefetchSize covers the part of a change that each of its rounds uses, with which those Operations begin.
 const changePrefetchSize = 2560
 
-// PrefetchReceive implements rpc.BatchReceiver. It computes addresses, because the nil check of a field's would load the Run.
-func (r *Run) PrefetchReceive(token uint32) {
+// LocateReceive implements rpc.BatchReceiver. It computes addresses, because the nil check of a field's would load the Run.
+func (r *Run) LocateReceive(token uint32) (first, second, third uintptr) {
 	address, slot := uintptr(unsafe.Pointer(r)), uintptr(callToken(token).getSlot()%protocol.SlotCount)
-	prefetch.OwnRange(address, prefetch.LineBytes)
-	prefetch.OwnRange(address+unsafe.Offsetof(r.heldReplies)+slot*unsafe.Sizeof(heldReply{}), unsafe.Sizeof(heldReply{}))
+	held := address + unsafe.Offsetof(r.heldReplies) + slot*unsafe.Sizeof(heldReply{})
+	return address, held, held + prefetch.LineBytes
 }
 
 // prefetchEvent precedes an event that may call the Operation. It requires an Operation, because Prepare writes without the mutex.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"time"
+	"unsafe"
 
 	"ecstore/internal/base/prefetch"
 )
@@ -12,6 +13,8 @@ const (
 	fieldMask = 1<<fieldBits - 1
 	// maxCallCount keeps half of the slots of the largest table free.
 	maxCallCount = fieldMask / 2
+	// slotPrefetchCount covers a single call and the next few.
+	slotPrefetchCount = 4
 )
 
 // pendingCall is a call that awaits its outcome.
@@ -54,16 +57,19 @@ func (t *callTable) addCall(receiver Receiver) (_ *pendingCall, callID uint64) {
 	}
 	slot := &t.slots[index]
 	t.nextIndex, t.callCount = index+1, t.callCount+1
-	t.prefetchSlot(uint64(index) + 3)
 	slot.receiver, slot.generation = receiver, max(1, (slot.generation+1)&fieldMask)
 	return slot, uint64(slot.generation)<<fieldBits | uint64(index)
 }
 
-// prefetchSlot starts to load the slot of callID.
-func (t *callTable) prefetchSlot(callID uint64) {
-	if index := int(callID & fieldMask); index < len(t.slots) {
-		prefetch.OwnValue(&t.slots[index])
-	}
+// prefetchFreeSlots starts to load the slots that the next count calls will probably get.
+func (t *callTable) prefetchFreeSlots(count int) {
+	slots := t.slots[t.nextIndex:]
+	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(slots))), uintptr(min(count, len(slots)))*unsafe.Sizeof(pendingCall{}))
+}
+
+// locateSlot returns the address of the slot of callID, for a prefetch. It is arbitrary for an invalid callID.
+func (t *callTable) locateSlot(callID uint64) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(t.slots))) + uintptr(callID&fieldMask)*unsafe.Sizeof(pendingCall{})
 }
 
 // findCall returns the pending call with callID, or nil.

@@ -77,7 +77,7 @@ func (c *clientChannel) admitMessageLocked(receiver Receiver) error {
 	case err != nil:
 	case c.connection.lane.isBatched() && !c.exceedsLimitsLocked(2):
 		stagingFlusher = c.connection.flusher
-	case c.exceedsLimitsLocked(1) && (receiver != nil || c.exceedsSizeLimitLocked(1)):
+	case c.exceedsLimitsLocked(1) && (receiver != nil || c.connection.exceedsSizeLimitLocked(1)):
 		err = ErrQueueFull
 	}
 	if c.stagingFlusher.Load() != stagingFlusher {
@@ -97,30 +97,30 @@ func (c *clientConnection) requestFlushAndUnlock(callCount int) {
 }
 
 // exceedsSizeLimitLocked reports whether factor times the queued bytes reach their limit.
-func (c *clientChannel) exceedsSizeLimitLocked(factor int) bool {
-	return factor*int(c.connection.queuedSize.Load()) >= c.connection.getQueueLimit()*len(c.connection.channels)
+func (c *clientConnection) exceedsSizeLimitLocked(factor int) bool {
+	return factor*int(c.queuedSize.Load()) >= c.getQueueLimit()*len(c.channels)
 }
 
 // exceedsLimitsLocked is exceedsSizeLimitLocked that also covers the outstanding calls.
 func (c *clientChannel) exceedsLimitsLocked(factor int) bool {
-	return c.exceedsSizeLimitLocked(factor) || factor*c.callCount >= c.connection.config.MaxOutstandingCalls || factor*c.connection.calls.countCalls() >= maxCallCount
+	return c.connection.exceedsSizeLimitLocked(factor) || factor*c.callCount >= c.connection.config.MaxOutstandingCalls || factor*c.connection.calls.countCalls() >= maxCallCount
 }
 
 func (c *clientChannel) appendMessageLocked(draft pendingFrame, receiver Receiver, token uint32) {
-	kind, callID := c.registerCallLocked(receiver, token)
+	connection, kind, callID := c.connection, kindNotification, uint64(0)
+	connection.prepareCallsLocked(slotPrefetchCount)
+	if receiver != nil {
+		kind, callID = kindRequest, c.addCallLocked(receiver, token)|connection.encodeReplyDelayLocked()
+	}
 	if !c.blocker.shouldDropOutbound() {
-		c.connection.enqueueLocked(draft, kind, callID)
-		c.connection.chargeQueueLocked()
+		connection.enqueueLocked(draft, kind, c.id.tagCallID(callID))
+		connection.chargeQueueLocked()
 	}
 }
 
-// registerCallLocked returns the header fields of a new message, which is a notification if receiver is nil.
-func (c *clientChannel) registerCallLocked(receiver Receiver, token uint32) (_ frameKind, callID uint64) {
+// addCallLocked returns the ID of a new call, without its channel and its reply delay.
+func (c *clientChannel) addCallLocked(receiver Receiver, token uint32) (callID uint64) {
 	connection := c.connection
-	connection.lastUseTick = connection.tick
-	if receiver == nil {
-		return kindNotification, c.id.tagCallID(0)
-	}
 	c.callCount++
 	if c.callCount == 1 {
 		c.waitingSince = ReadClock()
@@ -130,10 +130,15 @@ func (c *clientChannel) registerCallLocked(receiver Receiver, token uint32) (_ f
 	}
 	call, callID := connection.calls.addCall(receiver)
 	call.channel, call.token, call.startTick, call.earliestStart = c, token, connection.tick, connection.silentSince
-	if connection.flusher != nil && connection.lane.isBatched() {
-		callID |= encodeReplyDelay(connection.flusher.pacer.getInterval())
+	return callID
+}
+
+// encodeReplyDelayLocked returns the part of a call ID that lets the reply wait for the next sweep.
+func (c *clientConnection) encodeReplyDelayLocked() uint64 {
+	if c.flusher == nil || !c.lane.isBatched() {
+		return 0
 	}
-	return kindRequest, c.id.tagCallID(callID)
+	return encodeReplyDelay(c.flusher.pacer.getInterval())
 }
 
 // addChannelLocked returns a new channel to peer, which the caller binds and publishes.

@@ -194,8 +194,8 @@ func verifyGroup(data []byte) (size int, err error) {
 		}
 	}
 	last := data[lastOffset:]
-	if err := checkHeader(last, headerSize+MaxMessageSize); err != nil {
-		return 0, err
+	if !isValidHeader(last, headerSize+MaxMessageSize) {
+		return 0, explainHeader(last)
 	}
 	size = lastOffset + getFrameSize(last)
 	if size > len(data) {
@@ -209,12 +209,14 @@ func verifyGroup(data []byte) (size int, err error) {
 
 func getFrameKind(header []byte) frameKind { return frameKind(header[kindOffset] &^ groupFlag) }
 
-func checkHeader(header []byte, maxSize int) error {
+func isValidHeader(header []byte, maxSize int) bool {
+	return len(header) >= headerSize && getFrameSize(header) <= maxSize && getFrameKind(header)-kindRequest <= kindChannelClosed-kindRequest
+}
+
+// explainHeader returns the error for a header that has failed isValidHeader.
+func explainHeader(header []byte) error {
 	if len(header) < headerSize {
 		return fmt.Errorf("%w: frame group ends with header_size=%d", ErrProtocol, len(header))
 	}
-	if kind, size := getFrameKind(header), getFrameSize(header); size > maxSize || kind < kindRequest || kind > kindChannelClosed {
-		return fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, kind, size-headerSize)
-	}
-	return nil
+	return fmt.Errorf("%w: invalid frame header with kind=%d payload_size=%d", ErrProtocol, getFrameKind(header), getFrameSize(header)-headerSize)
 }

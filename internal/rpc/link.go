@@ -163,16 +163,31 @@ func (l *link) enqueueFramesAndLock(frames frameList) {
 
 // copyFramesLocked copies frames to the tail of an open link. The caller adds them to queuedSize.
 func (l *link) copyFramesLocked(frames frameList) {
-	size := len(frames.data)
-	l.frameCount += int32(frames.count)
+	copy(l.reserveTailLocked(len(frames.data)), frames.data)
+	l.extendTailLocked(frames)
+	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(l.tail)))+uintptr(len(l.tail)), uintptr(min(tailPrefetchSize, cap(l.tail)-len(l.tail))))
+}
+
+// reserveTailLocked returns size bytes behind the tail of an open link. extendTailLocked must follow.
+func (l *link) reserveTailLocked(size int) []byte {
 	if l.tail == nil {
 		l.tail = buffer.Get(max(firstChunkSize, size))[:0]
 	} else if cap(l.tail)-len(l.tail) < size {
 		l.sealTailLocked()
 		l.tail = buffer.Get(max(nextChunkSize, size))[:0]
 	}
-	l.lastOffset, l.tail = len(l.tail)+frames.lastOffset, append(l.tail, frames.data...)
-	prefetch.OwnRange(uintptr(unsafe.Pointer(unsafe.SliceData(l.tail)))+uintptr(len(l.tail)), uintptr(min(tailPrefetchSize, cap(l.tail)-len(l.tail))))
+	return l.tail[len(l.tail):][:size]
+}
+
+// extendTailLocked adds frames, which have been written to the start of the result of reserveTailLocked. They may be empty.
+func (l *link) extendTailLocked(frames frameList) {
+	if frames.count > 0 {
+		l.frameCount += int32(frames.count)
+		l.lastOffset, l.tail = len(l.tail)+frames.lastOffset, l.tail[:len(l.tail)+len(frames.data)]
+	} else if len(l.tail) == 0 {
+		buffer.Put(l.tail)
+		l.tail = nil
+	}
 }
 
 // attachChunkLocked takes ownership of chunk, a pooled buffer of complete groups.

@@ -38,8 +38,8 @@ func (r *frameReader) takeFrame(next *frame) (ok bool, err error) {
 		}
 		r.verifiedSize = r.nextGroupSize
 	}
-	if err := checkHeader(data, r.verifiedSize); err != nil {
-		return false, err
+	if !isValidHeader(data, r.verifiedSize) {
+		return false, explainHeader(data)
 	}
 	size := getFrameSize(data)
 	r.offset, r.verifiedSize = r.offset+size, r.verifiedSize-size

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"ecstore/internal/base/prefetch"
 	"fmt"
 	"time"
 )
@@ -60,17 +61,20 @@ func (c *clientConnection) takeReplies(replies []receivedReply) ([]receivedReply
 
 // takeCalls also records that bytes have arrived, so it is called even without a complete reply.
 func (c *clientConnection) takeCalls(replies []receivedReply, now time.Duration) {
+	var addresses [maxPrefetchCount]uintptr
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range replies {
-		c.calls.prefetchSlot(replies[index].callID)
+		addresses[index] = c.calls.locateSlot(replies[index].callID)
 	}
+	prefetch.OwnLines(addresses[:len(replies)])
+	hasBlocks := c.config.Faults.HasBlocks()
 	hasReceived := len(replies) == 0 && !c.dialed.blocker.shouldDropInbound()
 	for index := range replies {
 		reply := &replies[index]
 		if call := c.calls.findCall(reply.callID); call == nil {
 			hasReceived = true
-		} else if !call.channel.blocker.shouldDropInbound() {
+		} else if blocker := &call.channel.blocker; !hasBlocks && !blocker.hasDroppedInbound.Load() || !blocker.shouldDropInbound() {
 			call.channel.waitingSince, c.answeredCallTime = now, max(c.answeredCallTime, call.earliestStart)
 			reply.receiver, reply.token, hasReceived = call.receiver, call.token, true
 			c.calls.removeCall(call)
@@ -99,20 +103,24 @@ func (c *clientConnection) recordUtilization(replyID uint64) {
 
 // BatchReceiver is a Receiver that shares work with the other replies of one read.
 type BatchReceiver interface {
-	// PrefetchReceive starts to load the memory for ReceiveAt, so that the cache misses of the replies overlap.
-	PrefetchReceive(token uint32)
+	// LocateReceive returns the addresses of three cache lines that ReceiveAt will write. They are prefetched for all
+	// replies together, so that the cache misses overlap.
+	LocateReceive(token uint32) (first, second, third uintptr)
 	// ReceiveAt replaces Receive for a reply. arrived is a ReadClock value from after the read.
 	ReceiveAt(token uint32, payload []byte, err error, arrived time.Duration)
 }
 
 func (c *clientConnection) deliverReplies(replies []receivedReply, arrived time.Duration) {
+	addresses := make([]uintptr, 0, 3*maxPrefetchCount)
 	for index := range replies {
 		reply := &replies[index]
 		reply.batchReceiver, _ = reply.receiver.(BatchReceiver)
 		if reply.batchReceiver != nil {
-			reply.batchReceiver.PrefetchReceive(reply.token)
+			first, second, third := reply.batchReceiver.LocateReceive(reply.token)
+			addresses = append(addresses, first, second, third)
 		}
 	}
+	prefetch.OwnLines(addresses)
 	for index := range replies {
 		switch reply := &replies[index]; {
 		case reply.batchReceiver != nil:

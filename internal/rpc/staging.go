@@ -25,15 +25,18 @@ type stagingQueue struct {
 	drained    messageList
 	// connections holds those with a message in drained.
 	connections []*clientConnection
-	// rejected holds the indexes of the messages that their connection has not accepted.
+	// rejected holds the indexes of the messages that have to be sent one by one.
 	rejected []uint32
 }
 
 // stagedChain links the messages of one connection in stagingQueue.drained.
 type stagedChain struct {
-	isUsed                bool
-	firstIndex, lastIndex uint32
+	firstIndex, lastIndex   uint32
+	messageCount, byteCount int
 }
+
+// maxChainSize keeps the frames of a chain within the size of one group.
+const maxChainSize = MaxMessageSize / 2
 
 func (f *flusher) stageMessages(list *messageList) Receipt {
 	q := &f.staging
@@ -69,19 +72,21 @@ func (q *stagingQueue) drainMessages() {
 	q.drained.clearMessages()
 }
 
-// chainMessages also prefetches the drafts in the order of their addresses, since other processors have written them.
+// chainMessages first prefetches the drafts, since other processors have written them.
 func (q *stagingQueue) chainMessages() {
 	messages, offset := q.drained.messages, uint32(0)
+	prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(q.drained.data))), uintptr(len(q.drained.data)))
 	for index := range uint32(len(messages)) {
 		message := &messages[index]
-		prefetch.LoadRange(uintptr(unsafe.Pointer(&q.drained.data[offset])), uintptr(message.size))
 		message.offset, offset = offset, offset+message.size
 		connection := message.channel.connection
-		if chain := &connection.staged; chain.isUsed {
-			messages[chain.lastIndex].nextIndex, chain.lastIndex = index, index
+		chain := &connection.staged
+		if chain.messageCount == 0 {
+			chain.firstIndex, q.connections = index, append(q.connections, connection)
 		} else {
-			*chain, q.connections = stagedChain{true, index, index}, append(q.connections, connection)
+			messages[chain.lastIndex].nextIndex = index
 		}
+		chain.lastIndex, chain.messageCount, chain.byteCount = index, chain.messageCount+1, chain.byteCount+int(message.size)
 	}
 }
 
@@ -89,31 +94,50 @@ func (q *stagingQueue) getDraft(message *stagedMessage) []byte {
 	return q.drained.data[message.offset:][:message.size]
 }
 
+// enqueueChain checks the connection once for all its messages. Those from the first that needs any other treatment are rejected.
 func (q *stagingQueue) enqueueChain(connection *clientConnection) {
-	callCount, byteCount := 0, 0
-	connection.staged.isUsed = false
+	chain, messages := connection.staged, q.drained.messages
+	connection.staged = stagedChain{}
 	connection.mutex.Lock()
-	for index, hasNext := connection.staged.firstIndex, true; hasNext; {
-		message := &q.drained.messages[index]
-		if channel := message.channel; channel.admitMessageLocked(message.receiver) != nil {
-			q.rejected = append(q.rejected, index)
-		} else {
-			kind, callID := channel.registerCallLocked(message.receiver, message.token)
-			if kind == kindRequest {
-				callCount++
+	index, queuedCount, callCount := chain.firstIndex, 0, 0
+	if connection.acceptsChainLocked(chain) {
+		connection.prepareCallsLocked(chain.messageCount)
+		maxChannelCalls, replyDelay := connection.config.MaxOutstandingCalls/2, connection.encodeReplyDelayLocked()
+		space, offset, lastOffset := connection.reserveTailLocked(chain.byteCount), 0, 0
+		for ; queuedCount < chain.messageCount; queuedCount++ {
+			message := &messages[index]
+			channel, kind, callID := message.channel, kindNotification, uint64(0)
+			if channel.failure.Load() != nil || channel.callCount >= maxChannelCalls || channel.blocker.hasDroppedOutbound.Load() {
+				break
 			}
-			if !channel.blocker.shouldDropOutbound() {
-				connection.copyFramesLocked(frameList{q.getDraft(message), 0, 1})
-				writeHeader(connection.tail[connection.lastOffset:], kind, callID)
-				byteCount += int(message.size)
+			if message.receiver != nil {
+				kind, callID, callCount = kindRequest, channel.addCallLocked(message.receiver, message.token)|replyDelay, callCount+1
 			}
+			frameData := space[offset:][:message.size]
+			copy(frameData, q.getDraft(message))
+			writeHeader(frameData, kind, channel.id.tagCallID(callID))
+			index, lastOffset, offset = message.nextIndex, offset, offset+len(frameData)
 		}
-		index, hasNext = message.nextIndex, message.nextIndex != 0
+		connection.extendTailLocked(frameList{space[:offset], lastOffset, queuedCount})
+		connection.queuedSize.Add(int64(offset))
+		connection.chargeQueueLocked()
 	}
-	// One atomic addition serves all frames, because each would wait for the stores before it.
-	connection.queuedSize.Add(int64(byteCount))
-	connection.chargeQueueLocked()
 	connection.requestFlushAndUnlock(callCount)
+	for range chain.messageCount - queuedCount {
+		q.rejected, index = append(q.rejected, index), messages[index].nextIndex
+	}
+}
+
+// acceptsChainLocked reports whether c is open, has no injected block, and is below half of its limits.
+func (c *clientConnection) acceptsChainLocked(chain stagedChain) bool {
+	return !c.isClosed && !c.config.Faults.HasBlocks() && chain.byteCount <= maxChainSize &&
+		!c.exceedsSizeLimitLocked(2) && 2*(c.calls.countCalls()+chain.messageCount) < maxCallCount
+}
+
+// prepareCallsLocked precedes up to count calls of addCallLocked.
+func (c *clientConnection) prepareCallsLocked(count int) {
+	c.lastUseTick = c.tick
+	c.calls.prefetchFreeSlots(count)
 }
 
 // resendMessage replaces the channel of message if that is closed, which it may have been for a long time.

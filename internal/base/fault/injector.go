@@ -106,6 +106,15 @@ func (i *Injector) GetReplyDelay() time.Duration {
 	return time.Duration(i.getSnapshot().ReplyDelayMilliseconds) * time.Millisecond
 }
 
+// HasBlocks reports whether the messages of any peer must be discarded.
+func (i *Injector) HasBlocks() bool {
+	if i == nil {
+		return false
+	}
+	settings := i.current.Load()
+	return len(settings.BlockInbound)|len(settings.BlockOutbound) != 0
+}
+
 // IsInboundBlocked reports whether messages from peerName must be discarded.
 func (i *Injector) IsInboundBlocked(peerName string) bool {
 	return i != nil && containsPeer(i.getSnapshot().BlockInbound, peerName)

@@ -7,3 +7,8 @@ func loadLines(start, end uintptr)
 
 // ownLines is loadLines with the intent to write.
 func ownLines(start, end uintptr)
+
+// OwnLines prefetches the line at each of addresses, with the intent to write. No address need be valid.
+//
+//go:noescape
+func OwnLines(addresses []uintptr)

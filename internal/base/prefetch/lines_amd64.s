@@ -23,3 +23,20 @@ next:
 	CMPQ       AX, BX
 	JCS        next
 	RET
+
+// func OwnLines(addresses []uintptr)
+TEXT ·OwnLines(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), BX
+	MOVQ addresses_len+8(FP), CX
+	LEAQ (BX)(CX*8), CX
+	JMP  check
+
+next:
+	MOVQ (BX), AX
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX)
+	ADDQ $8, BX
+
+check:
+	CMPQ BX, CX
+	JCS  next
+	RET

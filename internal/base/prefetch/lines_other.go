@@ -5,3 +5,6 @@ package prefetch
 func loadLines(_, _ uintptr) {}
 
 func ownLines(_, _ uintptr) {}
+
+// OwnLines does nothing on this architecture.
+func OwnLines([]uintptr) {}
