@@ -36,10 +36,8 @@ type cache struct {
 	weight, limit atomic.Int64
 }
 
-// cacheEntry is an immutable copy of the state that cache had for key.
+// cacheEntry is an immutable copy of the state that the cache had for a key.
 type cacheEntry struct {
-	cache     *cache
-	key       string
 	id        protocol.StateID
 	marker    protocol.Marker
 	values    [protocol.RegisterCount]string
@@ -106,25 +104,33 @@ func (c *cache) visitSlot(key string, visit func(shard *cacheShard, index int32)
 }
 
 // find returns the entry of key, or nil.
-func (c *cache) find(key string) *cacheEntry { return c.loadEntry(key, nil) }
+func (c *cache) find(key string) *cacheEntry {
+	entry, _ := c.loadEntry(key, nil, false)
+	return entry
+}
 
-// loadEntry is find with memory for the entry of a small object, which may be nil. The marker of a large
-// one is always new, because a transfer retains it.
-func (c *cache) loadEntry(key string, memory *cacheEntry) (entry *cacheEntry) {
+// loadEntry is find with memory for the entry of a small object, which may be nil. The marker of a large one is
+// always new, because a transfer retains it. If needsBytes is set, it also returns the bytes of a small object.
+func (c *cache) loadEntry(key string, memory *cacheEntry, needsBytes bool) (entry *cacheEntry, bytes *buffer.Shared) {
 	now := time.Since(c.started)
 	c.visitSlot(key, func(shard *cacheShard, index int32) {
 		state := &shard.states[index]
 		if now-state.validated > c.expiry {
 			return
 		}
+		if needsBytes {
+			shard.prefetchBytes(index)
+		}
 		entry = memory
 		if entry == nil || !transfer.IsInline(&protocol.Marker{Size: state.size, Parts: shard.slots[index].parts}) {
 			entry = new(cacheEntry)
 		}
-		entry.cache, entry.key = c, key
 		shard.copyEntry(index, entry)
+		if needsBytes {
+			bytes = shard.retainBytes(index)
+		}
 	})
-	return entry
+	return entry, bytes
 }
 
 func (c *cache) hasKey(key string) (isCached bool) {
@@ -138,19 +144,6 @@ func (e *cacheEntry) getState() protocol.State {
 		return protocol.State{}
 	}
 	return protocol.State{ID: e.id, Marker: &e.marker, Values: e.values}
-}
-
-// retainBytes returns nil for a nil entry, for a large object, and once the version has left the cache.
-func (e *cacheEntry) retainBytes() (bytes *buffer.Shared) {
-	if e == nil {
-		return nil
-	}
-	e.cache.visitSlot(e.key, func(shard *cacheShard, index int32) {
-		if shard.states[index].id.Version == e.id.Version {
-			bytes = shard.retainBytes(index)
-		}
-	})
-	return bytes
 }
 
 // validate records that an operation, which began with entry, returned the committed state without
@@ -174,8 +167,11 @@ func (c *cache) validate(key string, entry *cacheEntry, state *protocol.State) {
 		case shard.states[index].id.Covers(&state.ID):
 			shard.states[index].validated = now
 		default:
-			var current cacheEntry
-			shard.copyEntry(index, &current)
+			current := entry
+			if current.id != shard.states[index].id {
+				current = new(cacheEntry)
+				shard.copyEntry(index, current)
+			}
 			merged := current.getState()
 			merged.Merge(state)
 			shard.writeSlot(index, key, &merged, nil, now)

@@ -208,11 +208,16 @@ func (s *cacheShard) copyEntry(index int32, entry *cacheEntry) {
 	}
 }
 
+// prefetchBytes lets other work hide the cache misses of retainBytes.
+func (s *cacheShard) prefetchBytes(index int32) {
+	chain := s.slots[index].chain
+	s.blocks.prefetchBytes(chain, min(chain.length, maxPrefetchBytes))
+}
+
 func (s *cacheShard) retainBytes(index int32) *buffer.Shared {
 	slot := &s.slots[index]
 	if !slot.hasChainedBytes {
 		return slot.bytes.Retain(1)
 	}
-	s.blocks.prefetchBytes(slot.chain, min(slot.chain.length, maxPrefetchBytes))
 	return buffer.WrapShared(s.blocks.appendBytes(buffer.Get(int(slot.chain.length - slot.bytesStart))[:0], slot.chain, slot.bytesStart, slot.chain.length))
 }

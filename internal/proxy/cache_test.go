@@ -30,8 +30,8 @@ func TestCachedBytesStayIntactWhileEntriesAreReplacedAndEvicted(t *testing.T) {
 			random := rand.New(rand.NewPCG(worker, 0))
 			for step := range uint64(20_000) {
 				key := strconv.Itoa(random.IntN(16))
-				entry := c.find(key)
-				state, body := entry.getState(), entry.retainBytes()
+				entry, body := c.loadEntry(key, nil, true)
+				state := entry.getState()
 				switch random.IntN(8) {
 				case 0:
 					c.remove(key)
@@ -61,7 +61,8 @@ func TestReplacedAndRefusedEntriesReleaseTheirBytes(t *testing.T) {
 	c.insert("key", buildState(4), stale)
 	require.Nil(t, first.Retain(1))
 	require.Nil(t, stale.Retain(1))
-	require.Same(t, second, c.find("key").retainBytes())
+	_, cachedBytes := c.loadEntry("key", nil, true)
+	require.Same(t, second, cachedBytes)
 }
 
 func TestEntryExpiresWithoutValidation(t *testing.T) {
@@ -146,9 +147,8 @@ func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	states, bodies := make(map[string]protocol.State), make(map[string][]byte)
 	checkKey := func(key string) (isCached bool) {
-		entry := c.find(key)
+		entry, body := c.loadEntry(key, nil, true)
 		if entry != nil {
-			body := entry.retainBytes()
 			require.Equal(t, states[key], entry.getState())
 			require.True(t, body != nil && bytes.Equal(bodies[key], body.GetBytes()), "key=%q", key)
 			body.Release()
@@ -164,10 +164,9 @@ func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 			state.ID.Metadata[protocol.RegisterTags], state.Values[protocol.RegisterTags] = protocol.NewMetadataTimestamp(step, 1), strings.Repeat("t", random.IntN(1500))
 			c.validate(key, c.find(key), &state)
 		} else {
-			stale, length := c.find(key), []int{0, maxBlockStoredBytes, random.IntN(maxBlockStoredBytes * 5 / 4)}[min(2, random.IntN(20))]
+			length := []int{0, maxBlockStoredBytes, random.IntN(maxBlockStoredBytes * 5 / 4)}[min(2, random.IntN(20))]
 			state, bodies[key] = *buildState(step + 1), content[random.IntN(maxBlockStoredBytes):][:length]
 			c.insert(key, &state, buffer.NewShared(bodies[key]))
-			require.Nil(t, stale.retainBytes(), "the bytes of another version")
 		}
 		states[key] = state
 	}

@@ -80,7 +80,8 @@ func (p *Proxy) readObject(request *object.GetRequest, result *object.Object, ma
 func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak) (*readCall, error) {
 	call := readCalls.Get().(*readCall)
 	call.Reset(p.assemblyBudget)
-	call.entry, call.needsBody = p.cache.loadEntry(request.Key, &call.entryMemory), request.NeedsBody
+	call.entry, call.cachedBytes = p.cache.loadEntry(request.Key, &call.entryMemory, !request.MetadataOnly && !request.BypassesCache)
+	call.needsBody = request.NeedsBody
 	call.run.Attacher, call.run.Recycler = call, call
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
@@ -89,7 +90,7 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		if !request.BypassesCache {
-			call.cachedBytes, call.cachedRange = call.entry.retainBytes(), p.openCachedRange(request, &options.Known)
+			call.cachedRange = p.openCachedRange(request, &options.Known)
 		}
 		options.Sink, options.CopySink, options.KnownBytes = call, call, call.hasCachedBytes(&options.Known)
 	}

@@ -16,6 +16,8 @@ import (
 type updateCall struct {
 	run    coordinator.Run
 	update change.Update
+	// entryMemory may back the marker of update.
+	entryMemory cacheEntry
 }
 
 var updateCalls = sync.Pool{New: func() any { return new(updateCall) }}
@@ -34,8 +36,8 @@ func (p *Proxy) UpdateTags(key, tags string, client object.Client) error {
 }
 
 func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
-	entry := p.cache.find(key)
 	call := updateCalls.Get().(*updateCall)
+	entry, _ := p.cache.loadEntry(key, &call.entryMemory, false)
 	defer call.run.Release()
 	call.run.Recycler = call
 	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), change.UpdateOptions{
@@ -43,6 +45,7 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	})
 	update, err := &call.update, call.run.Execute(&call.update)
 	if errors.Is(err, protocol.ErrGuarded) {
+		call.run.Recycler = nil // The further operations may refer to entryMemory for longer than the run lasts.
 		update, err = change.ResolveGuard(executor{p, client}, key, update)
 	}
 	if err != nil {
