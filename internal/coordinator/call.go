@@ -50,11 +50,13 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 		r.Attacher.Attach(request)
 	}
 	e, size := r.event, wire.EstimateRequestSize(request)
-	e.cluster, e.scheduling = r.cluster, wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}
+	if scheduling := (wire.Scheduling{Priority: r.priority, Timeout: r.schedule.deadline - r.now}); scheduling != e.scheduling {
+		e.scheduling, e.template.isRepeatable = scheduling, false
+	}
 	lane := r.chooseConnection(slot, request)
 	e.request = request
 	if request.Kind.IsOneWay() {
-		return e.batch.Send(node.Peer, lane, e, size, nil, 0) == nil
+		return e.sendRequest(node.Peer, lane, e, size, nil, 0) == nil
 	}
 	class := classifyRequest(r.lane, request)
 	var receiver rpc.Receiver = r
@@ -64,7 +66,7 @@ func (r *Run) Send(slot protocol.Slot, tag quorum.Tag, request *protocol.Request
 		}
 		receiver = r.permit.TrackCall(slot, node, r)
 	}
-	if err := e.batch.Send(node.Peer, lane, r.chooseEncoder(size), size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
+	if err := e.sendRequest(node.Peer, lane, r.chooseEncoder(size), size, receiver, packCallToken(slot, tag, class, r.reroutes[slot])); err != nil {
 		if call, isTracked := receiver.(*PieceCall); isTracked {
 			call.Cancel()
 		}

@@ -42,6 +42,8 @@ type Cluster struct {
 	hedges        hedgeBudget
 	jitter        jitterDetector
 	_             [prefetch.LineBytes]byte
+	sampler       replySampler
+	_             [prefetch.LineBytes]byte
 	// overloadEnd is the uptime at which the last ReportOverload expires.
 	overloadEnd atomic.Int64
 	// hasJitter is the result of detectJitter.

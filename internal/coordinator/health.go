@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -36,11 +35,19 @@ func (r *Run) recordLatency(slot protocol.Slot, class trafficClass, reply *proto
 	}
 	r.Nodes[slot].observeReplyQueue(class, latency, r.now)
 	r.answered[class].Add(slot)
-	r.Nodes[slot].observeLatency(class, latency, r.now)
+	random := r.drawRandom()
+	weight := r.cluster.sampler.drawWeight(random, r.now)
+	if weight != 0 && (class == classRead || class == classFetch) {
+		r.cluster.observeReadSample(latency, r.now)
+	}
+	if class == classFetch || class == classBulk {
+		weight = drawRareWeight(random)
+	}
+	r.Nodes[slot].observeLatency(class, latency, r.now, weight)
 	if class == classRead || class == classFetch {
 		r.Nodes[slot].clearLagMark(latency)
 		// Servers on this machine share their processors, so none of them is quicker than a late one.
-		if !r.Nodes[slot].isLoopback && rand.Uint32()%latencySampling == 0 {
+		if weight != 0 && !r.Nodes[slot].isLoopback {
 			r.cluster.detectJitter(class, latency, r.now)
 		}
 	}

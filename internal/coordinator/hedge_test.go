@@ -80,7 +80,7 @@ func TestCongestedWindowsHedgeOnlyTheirShare(t *testing.T) {
 	f.cluster.hedges.usedTokens.Store(maxHedgeTokens)
 	const sampleCount = 1000
 	for range sampleCount {
-		f.cluster.observeSample(classRead, 0, getUptime())
+		f.cluster.observeSample(classRead, 0, getUptime(), latencySampling)
 		if f.cluster.ClaimWindowHedge(&f.run.Nodes, 1, f.cluster.GetWindowHedgeDelay()) {
 			hedgeCount++
 		}
@@ -93,7 +93,7 @@ func TestCongestionIsARiseOfTheMedianOrAStandingQueue(t *testing.T) {
 	cluster, now := newFixture(t, 0).cluster, time.Second
 	isCongestedAfter := func(duration, latency time.Duration) bool {
 		for end := now + duration; now < end; now += 5 * time.Millisecond {
-			cluster.observeSample(classFetch, latency, now)
+			cluster.observeSample(classFetch, latency, now, latencySampling)
 		}
 		return cluster.isCongested(now)
 	}

@@ -54,8 +54,6 @@ const (
 )
 
 const (
-	// latencySampling is the share of replies that update the shared latency estimates.
-	latencySampling = 8
 	// maxHealthyDiskLatency exceeds a seek of an idle hard disk.
 	maxHealthyDiskLatency = 20 * time.Millisecond
 	// congestionDuration outlasts the marks that the queues of a congestion have caused.
@@ -133,8 +131,8 @@ func (e *latencyEstimate) detectSpread(isLate bool, now time.Duration) {
 	}
 }
 
-// observeLatency records one reply of the server.
-func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
+// observeLatency records one reply of the server. Unless weight is 0, the reply is a sample that stands for so many.
+func (n *Node) observeLatency(class trafficClass, latency, now time.Duration, weight int64) {
 	if class.readsDisk() {
 		isLate := n.cluster.isSlowDiskRead(class, latency)
 		if !n.hasCondition(conditionSlowReads | conditionSlowDisk) {
@@ -142,13 +140,13 @@ func (n *Node) observeLatency(class trafficClass, latency, now time.Duration) {
 		}
 		n.recordDiskRead(isLate)
 	}
-	if rand.Uint32()%latencySampling == 0 {
+	if weight != 0 {
 		n.latencies[class].observeLatency(latency, now)
-		n.cluster.observeSample(class, latency, now)
+		n.cluster.observeSample(class, latency, now, weight)
 	}
 }
 
-func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) {
+func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration, weight int64) {
 	c.latencies[class].moveMedian(latency)
 	if class.readsDisk() {
 		// A delay that votes have too is not that of a disk.
@@ -162,10 +160,11 @@ func (c *Cluster) observeSample(class trafficClass, latency, now time.Duration) 
 	if c.areDisksUnderPressure(now) {
 		minUsedTokens = pressuredHedgeTokens
 	}
-	c.hedges.refillTokens(latencySampling*getRequestCost(class)/divisor, minUsedTokens)
-	if class != classRead && class != classFetch {
-		return
-	}
+	c.hedges.refillTokens(weight*getRequestCost(class)/divisor, minUsedTokens)
+}
+
+// observeReadSample takes a sample of classRead and classFetch together.
+func (c *Cluster) observeReadSample(latency, now time.Duration) {
 	c.readLatency.moveMedian(latency)
 	c.recentLatency.observeLatency(latency, now)
 }
@@ -208,5 +207,5 @@ func (c *Cluster) GetWindowHedgeDelay() time.Duration { return c.getHedgeDelay(c
 
 // ObserveWindowLatency records how long the server took for a window.
 func (n *Node) ObserveWindowLatency(latency time.Duration) {
-	n.observeLatency(classWindow, latency, getUptime())
+	n.observeLatency(classWindow, latency, getUptime(), drawRareWeight(rand.Uint32()))
 }

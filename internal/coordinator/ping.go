@@ -13,6 +13,7 @@ const classPing = trafficClassCount
 // sendPing is Send for a protocol.RequestPing.
 func (r *Run) sendPing(slot protocol.Slot, tag quorum.Tag) bool {
 	token := packCallToken(slot, tag, classPing, r.reroutes[slot])
+	r.event.template.isRepeatable = false
 	if err := r.event.batch.Send(r.Nodes[slot].Peer, rpc.LaneInteractive, &pingMessage, len(pingMessage), r, token); err != nil {
 		return false
 	}

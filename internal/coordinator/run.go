@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -56,6 +57,7 @@ type Run struct {
 	hasSlowSlots bool
 	priority     admission.Priority
 	now          time.Duration
+	random       uint64
 	schedule     schedule
 	sentAt       [protocol.MaxSourceCount]time.Duration
 	contacted    protocol.SlotSet
@@ -110,7 +112,6 @@ type Run struct {
 // event is the working memory of one call into an Operation. It is pooled, because the one that a
 // processor used last is still in its cache, and the Run is not.
 type event struct {
-	cluster    *Cluster
 	scheduling wire.Scheduling
 	request    *protocol.Request
 	reply      protocol.Reply
@@ -119,14 +120,10 @@ type event struct {
 	callCount int
 	lastKind  protocol.RequestKind
 	lastTag   quorum.Tag
+	template  requestTemplate
 }
 
 var events = sync.Pool{New: func() any { return new(event) }}
-
-// AppendTo implements rpc.Encoder.
-func (e *event) AppendTo(buffer []byte) []byte {
-	return wire.AppendRequest(wire.AppendScheduling(buffer, e.scheduling), e.request)
-}
 
 // Execute starts operation and returns its error once it is done. The caller may then read its
 // result, while its background work continues.
@@ -152,7 +149,7 @@ func (r *Run) startOperation(operation quorum.Operation, permit *PiecePermit, co
 	r.started, r.completer = operation, completer
 	timing := r.cluster.config.Timing
 	r.beginEvent()
-	r.permit, r.shortLane = permit, rpc.LaneInteractive
+	r.permit, r.shortLane, r.random = permit, rpc.LaneInteractive, rand.Uint64()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 2, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{start: r.now, replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}
@@ -235,7 +232,7 @@ func (r *Run) endEvent() rpc.Receipt {
 	}
 	receipt := e.batch.Flush()
 	clear(e.reply.Fragments)
-	r.event, e.request, e.callCount = nil, nil, 0
+	r.event, e.request, e.callCount, e.template.isRepeatable = nil, nil, 0, false
 	events.Put(e)
 
 	if !r.resultSent && (r.operation == nil || r.operation.IsDone()) {

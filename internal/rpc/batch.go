@@ -18,6 +18,17 @@ type Batch struct {
 	groups []batchGroup
 	// hasBypassed says that a message since the last Flush went straight to its connection.
 	hasBypassed bool
+	// payloadCount counts the calls of Send.
+	payloadCount uint64
+}
+
+// PatchLength is the number of bytes in which a repeated payload may differ.
+const PatchLength = 16
+
+// Patch replaces the bytes of a repeated payload from Offset on. With an Offset of 0 it replaces none.
+type Patch struct {
+	Offset uint16
+	Data   [PatchLength]byte
 }
 
 // Receipt tracks the messages of one Batch.Flush.
@@ -34,9 +45,12 @@ func (r Receipt) IsUnsent() bool { return r.queue != nil && r.queue.drainCount.L
 type batchGroup struct {
 	flusher *flusher
 	messageList
+	// payloadCount is that of the Batch at the last draft, which has draftSize bytes.
+	payloadCount uint64
+	draftSize    uint32
 }
 
-// messageList holds messages, and their draft frames back to back.
+// messageList holds messages, and back to back the draft frames of those that are no repetition.
 type messageList struct {
 	messages []stagedMessage
 	data     []byte
@@ -48,6 +62,9 @@ type stagedMessage struct {
 	token, size uint32
 	// offset is that of the draft, and nextIndex that of the next message of the connection or 0. The flusher sets both.
 	offset, nextIndex uint32
+	// isRepetition says that the message has the draft of the previous one, to which patch applies.
+	isRepetition bool
+	patch        Patch
 }
 
 func (l *messageList) clearMessages() {
@@ -62,6 +79,13 @@ func (l *messageList) clearMessages() {
 // Send is peer.Call, or peer.Notify if receiver is nil, for a payload of about expectedSize bytes. The message may
 // wait for Flush, and a later message of a Batch may overtake it.
 func (b *Batch) Send(peer *Peer, lane Lane, encoder Encoder, expectedSize int, receiver Receiver, token uint32) error {
+	b.payloadCount++
+	return b.Repeat(peer, lane, encoder, expectedSize, nil, receiver, token)
+}
+
+// Repeat is Send for a payload that equals that of the last Send, since which there was no Flush, apart from patch. It
+// rarely calls encoder, which must nevertheless produce that payload with the patch.
+func (b *Batch) Repeat(peer *Peer, lane Lane, encoder Encoder, expectedSize int, patch *Patch, receiver Receiver, token uint32) error {
 	channel := peer.loadChannel(lane)
 	var target *flusher
 	if channel != nil && expectedSize <= maxBatchedSize {
@@ -72,15 +96,21 @@ func (b *Batch) Send(peer *Peer, lane Lane, encoder Encoder, expectedSize int, r
 		return peer.sendMessage(lane, encoder, expectedSize, receiver, token)
 	}
 	group := b.findGroup(target)
-	data, err := appendDraft(group.data, encoder)
-	if err != nil {
-		return err
+	isRepetition := group.payloadCount == b.payloadCount
+	if !isRepetition {
+		data, err := appendDraft(group.data, encoder)
+		if err != nil {
+			return err
+		}
+		group.data, group.draftSize, group.payloadCount = data, uint32(len(data)-len(group.data)), b.payloadCount
 	}
 	// The fields are set in place, because the copy of a new value would stall on its recent stores.
 	group.messages = append(group.messages, stagedMessage{})
 	message := &group.messages[len(group.messages)-1]
-	message.channel, message.receiver, message.token, message.size = channel, receiver, token, uint32(len(data)-len(group.data))
-	group.data = data
+	message.channel, message.receiver, message.token, message.size = channel, receiver, token, group.draftSize
+	if isRepetition {
+		message.isRepetition, message.patch = true, *patch
+	}
 	return nil
 }
 

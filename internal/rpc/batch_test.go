@@ -64,6 +64,47 @@ func TestBatchedCallsReceiveTheirOwnReplies(t *testing.T) {
 	callers.Wait()
 }
 
+func TestRepeatedPayloadsHaveOnlyTheirOwnPatches(t *testing.T) {
+	address := startServer(t, ServerConfig{}, echoHandler)
+	// Each peer has a flusher of its own. The connection of the last is closed, so its messages are sent one by one.
+	peers := []*Peer{newStagingPeer(t, ClientConfig{}, address, true), newStagingPeer(t, ClientConfig{}, address, true)}
+	peers[1].loadChannel(LaneInteractive).connection.closeLink(errIdle)
+	var batch Batch
+	var replies sync.WaitGroup
+	var encodingCount int
+	for _, prefix := range []string{"first:", "the second:"} {
+		formatPayload := func(index uint32) string { return fmt.Sprintf("%s%0*d.", prefix, PatchLength, index) }
+		receiver := ReceiverFunc(func(index uint32, payload []byte, err error) {
+			defer replies.Done()
+			assert.NoError(t, err)
+			assert.Equal(t, formatPayload(index), string(payload))
+		})
+		for index := range uint32(8) {
+			replies.Add(1)
+			peer, encoder := peers[index%2], countingEncoder{Bytes(formatPayload(index)), &encodingCount}
+			if index == 0 {
+				require.NoError(t, batch.Send(peer, LaneInteractive, encoder, 1, receiver, index))
+				continue
+			}
+			patch := Patch{uint16(len(prefix)), [PatchLength]byte(encoder.Bytes[len(prefix):])}
+			require.NoError(t, batch.Repeat(peer, LaneInteractive, encoder, 1, &patch, receiver, index))
+		}
+	}
+	batch.Flush()
+	replies.Wait()
+	require.Equal(t, 2*len(peers), encodingCount)
+}
+
+type countingEncoder struct {
+	Bytes
+	count *int
+}
+
+func (e countingEncoder) AppendTo(destination []byte) []byte {
+	*e.count++
+	return e.Bytes.AppendTo(destination)
+}
+
 func TestChangeLaneSharesTheSweepsOfReads(t *testing.T) {
 	peer := newStagingPeer(t, ClientConfig{}, startServer(t, ServerConfig{}, echoHandler), true)
 	for range 2 {

@@ -78,7 +78,10 @@ func (q *stagingQueue) chainMessages() {
 	prefetch.LoadRange(uintptr(unsafe.Pointer(unsafe.SliceData(q.drained.data))), uintptr(len(q.drained.data)))
 	for index := range uint32(len(messages)) {
 		message := &messages[index]
-		message.offset, offset = offset, offset+message.size
+		if !message.isRepetition {
+			offset += message.size
+		}
+		message.offset = offset - message.size
 		connection := message.channel.connection
 		chain := &connection.staged
 		if chain.messageCount == 0 {
@@ -90,8 +93,12 @@ func (q *stagingQueue) chainMessages() {
 	}
 }
 
-func (q *stagingQueue) getDraft(message *stagedMessage) []byte {
-	return q.drained.data[message.offset:][:message.size]
+// copyDraft fills frameData, which has the size of message.
+func (q *stagingQueue) copyDraft(frameData []byte, message *stagedMessage) {
+	copy(frameData, q.drained.data[message.offset:])
+	if patch := &message.patch; patch.Offset != 0 {
+		*(*[PatchLength]byte)(frameData[headerSize+int(patch.Offset):]) = patch.Data
+	}
 }
 
 // enqueueChain checks the connection once for all its messages. Those from the first that needs any other treatment are rejected.
@@ -114,7 +121,7 @@ func (q *stagingQueue) enqueueChain(connection *clientConnection) {
 				kind, callID, callCount = kindRequest, channel.addCallLocked(message.receiver, message.token)|replyDelay, callCount+1
 			}
 			frameData := space[offset:][:message.size]
-			copy(frameData, q.getDraft(message))
+			q.copyDraft(frameData, message)
 			writeHeader(frameData, kind, channel.id.tagCallID(callID))
 			index, lastOffset, offset = message.nextIndex, offset, offset+len(frameData)
 		}
@@ -142,7 +149,9 @@ func (c *clientConnection) prepareCallsLocked(count int) {
 
 // resendMessage replaces the channel of message if that is closed, which it may have been for a long time.
 func (q *stagingQueue) resendMessage(message *stagedMessage) {
-	channel, draft := message.channel, q.getDraft(message)
+	channel, draft := message.channel, buffer.Get(int(message.size))
+	defer buffer.Put(draft)
+	q.copyDraft(draft, message)
 	err := channel.peer.sendMessage(channel.connection.lane, Bytes(draft[headerSize:]), len(draft), message.receiver, message.token)
 	if err == nil || message.receiver == nil {
 		return
