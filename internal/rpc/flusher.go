@@ -87,7 +87,7 @@ func (f *flusher) scheduleDeferredLinks() {
 }
 
 func (f *flusher) runSweeps(stop <-chan struct{}) {
-	defer f.pacer.closeTimer()
+	defer f.pacer.timer.Close()
 	var links []*link
 	for {
 		select {

@@ -1,15 +1,11 @@
 package rpc
 
 import (
-	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"ecstore/internal/base/cpuload"
+	"ecstore/internal/base/finetimer"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -21,10 +17,12 @@ const (
 	// halfLoadInterval is the sweep interval at half of that load.
 	halfLoadInterval = 400 * time.Microsecond
 	minSweepInterval = 150 * time.Microsecond
-	maxSweepInterval = 3 * time.Millisecond
 	// The interval is at most intervalPerCall for each call of the average active link in a pacingWindow: 1.5 ms at
 	// 10,000 calls/s. A wait would save nothing on a quiet link, whatever keeps the processors busy.
 	intervalPerCall = 15 * time.Microsecond
+	// It is also at most the time for fullBatchCallCount calls on that link, or minFullBatchInterval if that is longer. Larger
+	// batches save almost nothing, and their bursts make the threads of all servers wait for a processor at once.
+	fullBatchCallCount, minFullBatchInterval = 56, 600 * time.Microsecond
 	// minCallsPerWrite exempts sequential callers at any rate. They send
 	// nothing while they wait, so a delay would not enlarge their batches.
 	minCallsPerWrite = 1.25
@@ -55,11 +53,7 @@ type pacer struct {
 	congestion *congestionSource
 	peerCount  atomic.Int64
 
-	// timer is a timerfd, because Go timers have a resolution of 1 ms when
-	// the process has no runnable goroutine.
-	timer           *os.File
-	timerDescriptor uintptr
-	expirationCount [8]byte
+	timer finetimer.Timer
 	// usesRuntimeTimer is set for connections in memory, because a timerfd does not follow virtual time.
 	usesRuntimeTimer atomic.Bool
 }
@@ -107,7 +101,8 @@ func (t *traffic) computeSweepInterval(elapsed time.Duration, utilization float6
 		return 0
 	}
 	callsPerLink := float64(t.callCount) / float64(t.linkCount) * float64(pacingWindow) / float64(elapsed)
-	limit := min(time.Duration(callsPerLink*float64(intervalPerCall)), maxSweepInterval)
+	fullBatchInterval := max(time.Duration(fullBatchCallCount/callsPerLink*float64(pacingWindow)), minFullBatchInterval)
+	limit := min(time.Duration(callsPerLink*float64(intervalPerCall)), fullBatchInterval)
 	load := max(utilization, t.peerUtilizationSum/float64(t.writeCount)) / saturatedUtilization
 	interval := cpuload.ScaleInterval(load, halfLoadInterval, limit)
 	if interval < minSweepInterval {
@@ -120,24 +115,7 @@ func (t *traffic) computeSweepInterval(elapsed time.Duration, utilization float6
 func (p *pacer) sleepFor(delay time.Duration) {
 	if p.usesRuntimeTimer.Load() {
 		time.Sleep(delay)
-		return
-	}
-	if p.timer == nil {
-		descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-		if err != nil {
-			return
-		}
-		p.timerDescriptor, p.timer = uintptr(descriptor), os.NewFile(uintptr(descriptor), "timerfd")
-	}
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-	_, _, errno := syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, p.timerDescriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	if errno == 0 {
-		p.timer.Read(p.expirationCount[:])
-	}
-}
-
-func (p *pacer) closeTimer() {
-	if p.timer != nil {
-		p.timer.Close()
+	} else {
+		p.timer.SleepFor(delay)
 	}
 }

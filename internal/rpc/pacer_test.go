@@ -8,7 +8,7 @@ import (
 )
 
 func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
-	busy := traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 500}
+	busy := traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 160}
 	busyPeers := busy
 	busyPeers.peerUtilizationSum = 0.75 * saturatedUtilization * float64(busy.writeCount)
 	for name, test := range map[string]struct {
@@ -21,7 +21,9 @@ func TestSweepIntervalFollowsTheUtilization(t *testing.T) {
 		"idle processors":    {pacingWindow, busy, 0.2, 0},
 		"half load":          {pacingWindow, busy, saturatedUtilization / 2, halfLoadInterval},
 		"busy servers":       {pacingWindow, busyPeers, 0.2, 3 * halfLoadInterval},
-		"saturation":         {pacingWindow, busy, 1, maxSweepInterval},
+		"saturation":         {pacingWindow, busy, 1, 160 * intervalPerCall},
+		"full batches":       {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 10 * fullBatchCallCount}, 1, pacingWindow / 10},
+		"very high rate":     {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 5000}, 1, minFullBatchInterval},
 		"low rate":           {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 10, callCount: 14 * 20}, 1, 20 * intervalPerCall},
 		"sequential caller":  {pacingWindow, traffic{linkCount: 14, writeCount: 14 * 300, frameCount: 14 * 450, callCount: 14 * 300}, 1, 0},
 		"many peers":         {pacingWindow, traffic{linkCount: 600, writeCount: 14 * 200, callCount: 14 * 400}, 1, 0},
@@ -42,11 +44,11 @@ func TestUtilizationReplacesOnlyTheReplyDelay(t *testing.T) {
 
 func TestPacerSeparatesSweepsByItsInterval(t *testing.T) {
 	p := pacer{windowStartTime: ReadClock() + time.Hour}
-	p.interval.Store(int64(maxSweepInterval))
-	defer p.closeTimer()
+	p.interval.Store(int64(minFullBatchInterval))
+	defer p.timer.Close()
 	start := time.Now()
 	for range 11 {
 		p.waitForSweep()
 	}
-	require.GreaterOrEqual(t, time.Since(start), 10*maxSweepInterval)
+	require.GreaterOrEqual(t, time.Since(start), 10*minFullBatchInterval)
 }
