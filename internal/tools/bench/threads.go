@@ -17,9 +17,9 @@ import (
 const (
 	costPerRequest = 20 * time.Microsecond
 	costPerMiB     = 400 * time.Microsecond
-	// closedLoopThreadShare is the share of the CPUs that a closed loop uses for
-	// small objects, so that the rest remains for a cluster on the same machine.
-	closedLoopThreadShare = 0.25
+	// closedLoopThreadShare is the share of the CPUs that a closed loop uses for small objects. Further threads
+	// would mostly sleep, and each wake-up takes processor time from a cluster on the same machine.
+	closedLoopThreadShare = 0.18
 )
 
 // thread is an event loop with its connections, which persist across phases.
