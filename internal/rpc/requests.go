@@ -42,13 +42,13 @@ func (c *serverConnection) receiveRequests() error {
 
 // readRequests waits for input only while the backlog is empty, and reads none while that is full.
 func (c *serverConnection) readRequests() error {
-	switch {
-	case len(c.backlog.requests) == 0:
+	if len(c.backlog.requests) == 0 {
 		return c.socket.WaitAndRead()
-	case c.backlog.size < maxBacklogSize:
-		return c.socket.readWithoutWaiting()
 	}
 	c.task.Yield()
+	if c.backlog.size < maxBacklogSize {
+		return c.socket.readWithoutWaiting()
+	}
 	return nil
 }
 

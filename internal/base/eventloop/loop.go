@@ -131,6 +131,7 @@ func (l *loop) collectEvents(events []unix.EpollEvent) {
 	l.isSleeping = false
 	for index := range events {
 		if t := l.watchers[events[index].Fd]; t != nil {
+			t.hasInput, t.hasHangUp = true, t.hasHangUp || events[index].Events&^unix.EPOLLIN != 0
 			t.wakeLocked()
 		}
 	}

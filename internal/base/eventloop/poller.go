@@ -47,7 +47,7 @@ func (p *poller) open() (err error) {
 }
 
 func (p *poller) addDescriptor(descriptor int) error {
-	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(descriptor)})
+	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)})
 }
 
 func (p *poller) removeDescriptor(descriptor int) {

@@ -28,6 +28,8 @@ type Task struct {
 	suspend func(struct{}) bool
 	// isOnLoop is false outside Run, and inside RunBlocking.
 	isOnLoop bool
+	// hasInput and hasHangUp record the events of the watched descriptors.
+	hasInput, hasHangUp bool
 	// blockingCalls passes functions to the caller of Run, and is closed when the task ends.
 	blockingCalls chan func()
 
@@ -212,6 +214,14 @@ func (t *Task) WatchDescriptor(descriptor int) error {
 		t.loop.watchers[int32(descriptor)] = t
 	}
 	return err
+}
+
+// TakeInput reports whether a watched descriptor has woken the task since the previous call. It stays true after the end of
+// a stream, which causes no second event once the bytes before it have been read. It requires IsOnLoop.
+func (t *Task) TakeInput() bool {
+	hasInput := t.hasInput
+	t.hasInput = t.hasHangUp
+	return hasInput
 }
 
 // UnwatchDescriptor undoes WatchDescriptor.

@@ -19,6 +19,8 @@ type TaskSocket struct {
 	task        *eventloop.Task
 	attemptRead func() error
 	writeVector Vector
+	// isDrained says that the latest read has left no byte in the socket.
+	isDrained bool
 
 	// mutex is held shared during each use of descriptor, which is -1 after Close.
 	mutex      sync.RWMutex
@@ -44,10 +46,12 @@ func MoveToTask(tcp *net.TCPConn, task *eventloop.Task, attemptRead func() error
 	return s, nil
 }
 
-// WaitAndRead lets the other tasks run. It then runs attemptRead, and again whenever the task is woken, until that returns
-// something other than syscall.EAGAIN.
+// WaitAndRead runs attemptRead, and again whenever the task is woken, until that returns something other than syscall.EAGAIN.
+// The other tasks run between two reads of the socket.
 func (s *TaskSocket) WaitAndRead() error {
-	s.task.Yield()
+	if !s.isDrained {
+		s.task.Yield()
+	}
 	for {
 		if err := s.attemptRead(); err != syscall.EAGAIN {
 			return err
@@ -63,7 +67,12 @@ func (s *TaskSocket) ReadAvailable(destination []byte) (int, error) {
 	if s.descriptor < 0 {
 		return 0, net.ErrClosed
 	}
-	return receiveUntilEOF(uintptr(s.descriptor), destination)
+	if !s.task.TakeInput() && s.isDrained {
+		return 0, syscall.EAGAIN
+	}
+	count, err := receiveUntilEOF(uintptr(s.descriptor), destination)
+	s.isDrained = count < len(destination)
+	return count, err
 }
 
 // WriteChunks is that of Socket. A task must not pass a timeout.

@@ -55,7 +55,9 @@ func (t *SyncThread) WriteAndSync(descriptor uintptr, data []byte, offset int64)
 	var result uint64
 	for result == 0 {
 		t.task.Wait()
-		result = eventloop.TakeEvent(t.results)
+		if t.task.TakeInput() {
+			result = eventloop.TakeEvent(t.results)
+		}
 	}
 	runtime.KeepAlive(data)
 	switch errno := syscall.Errno(uint32(result - 1)); {
