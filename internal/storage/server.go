@@ -1,8 +1,9 @@
 // Package storage is the storage server: it answers RPC messages from a store. Every decision comes
 // from package protocol, and package repair decides the content of the partition views.
 //
-// A message is handled on its connection's reader goroutine as far as that needs no I/O. Changes
-// continue in the store's group commit, and reads of the disk in the worker pool.
+// A message is handled by its connection's reader as far as that needs no I/O. Changes continue in the
+// store's group commit, and reads of the disk in the worker pool. The readers and the group commit may
+// share an event loop, so neither may wait for the other or for the disk.
 package storage
 
 import (
@@ -135,7 +136,7 @@ func (s *Server) Now() protocol.Instant {
 }
 
 // RegisterHandler routes a message type from wire.FirstRepairMessage on to handler, which gets the
-// whole payload on the reader goroutine.
+// whole payload, and may block its connection.
 func (s *Server) RegisterHandler(messageType wire.MessageType, handler rpc.Handler) {
 	if messageType < wire.FirstRepairMessage || !s.handlers[messageType].CompareAndSwap(nil, &handler) {
 		panic(fmt.Sprintf("storage: message_type=%d is reserved or already has a handler", messageType))

@@ -5,7 +5,7 @@ import "ecstore/internal/protocol"
 // Completion receives the outcome of a submitted change.
 type Completion interface {
 	// Complete is called exactly once, in submission order unless Submit calls it itself. It runs on
-	// the goroutine that commits, so it must not block; it may call Submit, ViewState without ViewMayBlock,
+	// the task that commits, so it must not block; it may call Submit, ViewState without ViewMayBlock,
 	// AppendFragments and TryReadFragment.
 	//
 	// state is the state of the key after the change. It is valid only during the call, and nil with
