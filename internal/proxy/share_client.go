@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 )
 
 const (
@@ -48,6 +50,25 @@ func (c *roundClient) PollProbe(startTime *time.Duration) (isAnswered bool) {
 		c.leaveSlot()
 	}
 	return isAnswered
+}
+
+// GetProofAge implements object.Client.
+func (c *roundClient) GetProofAge() (age time.Duration, hasProof bool) {
+	if c.needsProbe() {
+		return 0, false
+	}
+	return c.Client.GetProofAge()
+}
+
+// HasReceivedVersion implements object.Client.
+func (c *roundClient) HasReceivedVersion(id protocol.VersionID) bool {
+	return !c.needsProbe() && c.Client.HasReceivedVersion(id)
+}
+
+// needsProbe reports whether the change overwrites other members of its round. One of those may have begun after the client
+// left, and no server has seen it. Only a probe, which follows the start of the round, excludes that.
+func (c *roundClient) needsProbe() bool {
+	return c.round != nil && c.round.memberCount > 1 && !mutation.IsDisabled("a shared round needs a proof that follows its members")
 }
 
 func (c *roundClient) leaveSlot() {
