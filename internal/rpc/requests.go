@@ -13,7 +13,7 @@ const (
 	// readPauseSize is the size of unsent replies at which a connection stops
 	// handling requests, which passes back-pressure to a client that reads slowly.
 	readPauseSize = 4 << 20
-	// maxReplyHoldTime limits how long the reader accumulates replies. It is checked between batches.
+	// maxReplyHoldTime limits how long the reader accumulates replies, and delays the other tasks of its loop. It is checked between batches.
 	maxReplyHoldTime = time.Millisecond
 )
 
@@ -122,6 +122,7 @@ func (c *serverConnection) limitHeldReplies() error {
 		if c.lane != LaneInteractive || now-c.holdStartTime >= maxReplyHoldTime {
 			c.holdStartTime = 0
 			c.replies.Flush()
+			c.task.Yield()
 		}
 	}
 	if c.queuedSize.Load() < readPauseSize {

@@ -9,9 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/testloop"
 )
 
 // batchHandlerFunc adapts a function to BatchHandler.
@@ -46,6 +49,27 @@ func TestBatchHandlerRepliesReachTheirOwnCalls(t *testing.T) {
 			}), 0))
 		}
 		replies.Wait()
+	})
+}
+
+func TestLongRunOfRequestsLetsOtherTasksRun(t *testing.T) {
+	const requestCount = 4 * MaxBatchLength
+	other, handledCount := testloop.Pool.NewTask(nil), 0
+	tcp := dialAuthenticated(t, startServer(t, ServerConfig{}, batchHandlerFunc(func(requests []Request, replies *ReplyBatch) {
+		other.Wake()
+		for _, request := range requests {
+			replies.AddReply(request.Call, nil)
+		}
+		handledCount += len(requests)
+		// This stands for the processor time of the batch.
+		time.Sleep(maxReplyHoldTime)
+	})))
+	other.Run(func() {
+		// The server reads the requests at once, because this task keeps the loop until all are written.
+		_, err := tcp.Write(bytes.Repeat(encodeTestFrame(t, kindRequest, 1, nil), requestCount))
+		assert.NoError(t, err)
+		other.Wait()
+		assert.Less(t, handledCount, requestCount)
 	})
 }
 
