@@ -35,8 +35,13 @@ const minTunedCache = 64 << 20
 // share. A sync takes 100 to 250 CPU-µs. journal/storage-host.md has the measurements.
 const syncsPerProcessor = 250
 
-// processorsPerLoop leaves processors for the sync threads, the checkpoints and the long messages.
-const processorsPerLoop = 2
+// computeLoopCount gives each disk an event loop, but leaves half of the processors to the sync threads, the checkpoints and
+// the long messages. A large machine with few disks gets further loops, so that one processor does not limit its reads.
+func computeLoopCount(diskCount, processorCount int) int {
+	// The requests of one disk share a mutex, which more loops would only wait for.
+	const maxLoopsPerDisk = 4
+	return max(min(diskCount, processorCount/2), min(maxLoopsPerDisk, processorCount/4), 1)
+}
 
 // storageFlags apply to each disk.
 type storageFlags struct {
@@ -114,7 +119,7 @@ func configureStorageRuntime(ctx context.Context) {
 }
 
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {
-	if err := f.loops.Grow(min(diskCount, max(cpuload.GetProcessorCount()/processorsPerLoop, 1))); err != nil {
+	if err := f.loops.Grow(computeLoopCount(diskCount, cpuload.GetProcessorCount())); err != nil {
 		return err
 	}
 	options := engine.Options{

@@ -25,3 +25,11 @@ func TestHeapLimitLeavesTheOverheadBesideAnyCache(t *testing.T) {
 		require.InEpsilon(t, storageOverhead, heapGoal-int64(cacheSize), 0.1, "cache_size=%d", cacheSize)
 	}
 }
+
+func TestLoopCountFollowsTheDisksAndTheProcessors(t *testing.T) {
+	for _, test := range []struct{ diskCount, processorCount, expected int }{
+		{1, 1, 1}, {1, 2, 1}, {1, 8, 2}, {1, 64, 4}, {10, 1, 1}, {10, 8, 4}, {10, 64, 10},
+	} {
+		require.Equal(t, test.expected, computeLoopCount(test.diskCount, test.processorCount), "%+v", test)
+	}
+}
