@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
@@ -32,9 +33,18 @@ type historyKeys struct {
 }
 
 func (p *Proxy) openHistory(key string, client object.Client) (*history.History, *historyKeys) {
+	if client != nil && !mutation.IsDisabled("a change of a history always probes its client") {
+		client = historyClient{client}
+	}
 	keys := &historyKeys{proxy: p, client: client}
 	return &history.History{Keys: keys, HeadKey: key}, keys
 }
+
+// historyClient has no proof without a probe. Such a proof excludes later changes of one store key, and a history has many.
+type historyClient struct{ object.Client }
+
+// GetProofAge implements object.Client.
+func (historyClient) GetProofAge() (age time.Duration, hasProof bool) { return 0, false }
 
 // classifyError is the function of that name for the result of a procedure. object.ErrOverloaded
 // and object.ErrNoSpace would promise that the request has had no effect.

@@ -85,3 +85,31 @@ func TestAbandonedChangeReplacesNoLaterMemberOfItsRound(t *testing.T) {
 		})
 	}
 }
+
+// The deletion reserves its record at the entry key, which the later PUT has never touched.
+//
+//mutation:requires a change of a history always probes its client
+func TestAbandonedDeletionOfTheNullVersionRemovesNoLaterPut(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const key = "b/tile"
+		p, _ := newSmallProxy(t, t.TempDir())
+		putNullVersion := func(body string) {
+			_, err := putVersion(p, key, strings.NewReader(body), len(body), object.Versioning{WritesNull: true})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		putNullVersion("first")
+		// A change without a condition lets the proxy propose timestamps.
+		require.NoError(t, p.Delete("b/other", nil))
+		time.Sleep(time.Second)
+		abandonedClient := departedClient{responseTime: time.Now()}
+		putNullVersion("later")
+
+		_, err := p.DeleteVersion(key, object.HistoryID{}, nil, abandonedClient)
+		assert.ErrorIs(t, err, object.ErrAbandoned)
+		result, err := p.Get(object.GetRequest{Key: key})
+		require.NoError(t, err)
+		defer result.Close()
+		require.Equal(t, "later", string(result.Bytes.GetBytes()))
+	})
+}
