@@ -184,6 +184,9 @@ func (s *Store) evictEntry() *entry {
 		index, e := c.evictionIndex, c.entries[c.evictionIndex]
 		c.evictionIndex++
 		c.prefetchVictims()
+		if c.evictionIndex < len(c.entries) && c.entries[c.evictionIndex].isDirty() {
+			s.states.PrefetchRecord(&c.entries[c.evictionIndex].key)
+		}
 		isRecent := c.insertCount-e.lastUse < uint64(len(c.entries)/2) && probeCount < maxEvictionProbes/2
 		if isRecent || e.pinCount.Load() != 0 || e.isDirty() && !s.storeEntry(e, false) {
 			probeCount++
