@@ -17,6 +17,8 @@ type PrefetchHint struct {
 	Key Key
 	// NeedsState says that the request needs more than the digest of the key, and NeedsValues that it needs the whole marker and the register values.
 	NeedsState, NeedsValues bool
+	// PrecedesChange has the state decoded into the cache, if that needs no I/O.
+	PrecedesChange bool
 }
 
 // Prefetch starts loading the states of keys into the processor cache.
@@ -54,6 +56,13 @@ func (s *Store) prefetchChunk(hints []PrefetchHint) {
 	for _, hint := range uncached {
 		if hint.NeedsState {
 			s.states.PrefetchRecord(&hint.Key)
+		}
+	}
+	for _, hint := range uncached {
+		if hint.PrecedesChange {
+			if e, _ := s.pinEntryLocked(&hint.Key, false); e != nil {
+				e.unpin()
+			}
 		}
 	}
 }
