@@ -155,7 +155,6 @@ func (b *requestBatch) prefetchKeys(requests []rpc.Request) (count int) {
 		}
 		hint := &b.hints[count]
 		hint.Key, hint.NeedsState, hint.NeedsValues = s.store.HashKey(buffer.AliasString(summary.Key)), summary.NeedsState, summary.NeedsMarker
-		hint.PrecedesChange = summary.MayBeginChange && !summary.NeedsMarker
 	}
 	if count > 1 {
 		s.store.Prefetch(b.hints[:count])

@@ -19,8 +19,7 @@ const (
 	minRevolution, maxRevolution = 100 * time.Millisecond, 400 * time.Millisecond
 	minCacheLimit                = 512 << 10
 	// evictionLookahead is the distance at which eviction prefetches, per pointer.
-	evictionLookahead   = 3
-	evictionBatchLength = 16
+	evictionLookahead = 3
 	// heapFactor accounts for the garbage collector, which lets the heap grow to twice the live data.
 	heapFactor     = 2
 	inlineKeyBytes = 64
@@ -104,8 +103,6 @@ type keyCache struct {
 	entries       []*entry
 	evictionIndex int
 	changes       changeList
-	// vacant holds evicted entries of the ring, each with a pin.
-	vacant []*entry
 	// byteCount exceeds byteLimit only by pinned entries and by the latest one.
 	byteCount, byteLimit, maxByteLimit int64
 	// revolutionStart is the uptime at which evictionIndex was last 0.
@@ -158,7 +155,7 @@ func (c *keyCache) measureEntry(e *entry) (growth int64) {
 // addEntry caches key, whose state is in record. It requires Store.mutex, as do the functions below.
 func (s *Store) addEntry(key *Key, record *storedRecord) (*entry, error) {
 	c := &s.cache
-	e := s.takeVacantEntry()
+	e := s.evictEntry()
 	if e == nil {
 		e = new(entry)
 		c.entries, c.byteCount = append(c.entries, e), c.byteCount+entryBytes
@@ -177,30 +174,6 @@ func (s *Store) addEntry(key *Key, record *storedRecord) (*entry, error) {
 	return e, nil
 }
 
-// takeVacantEntry returns nil if the ring is to grow. It evicts several entries at a time, so that the code for that is
-// fetched into the instruction cache once for all of them.
-func (s *Store) takeVacantEntry() *entry {
-	c := &s.cache
-	if len(c.vacant) == 0 {
-		for range min(evictionBatchLength, len(c.entries)/evictionBatchLength+1) {
-			e := s.evictEntry()
-			if e == nil {
-				break
-			}
-			e.pinCount.Store(1)
-			c.vacant = append(c.vacant, e)
-		}
-	}
-	last := len(c.vacant) - 1
-	if last < 0 {
-		return nil
-	}
-	e := c.vacant[last]
-	c.vacant = c.vacant[:last]
-	e.unpin()
-	return e
-}
-
 // evictEntry returns an entry of the ring that is free for another key, or nil if the ring is to grow.
 func (s *Store) evictEntry() *entry {
 	c := &s.cache
@@ -211,9 +184,6 @@ func (s *Store) evictEntry() *entry {
 		index, e := c.evictionIndex, c.entries[c.evictionIndex]
 		c.evictionIndex++
 		c.prefetchVictims()
-		if c.evictionIndex < len(c.entries) && c.entries[c.evictionIndex].isDirty() {
-			s.states.PrefetchRecord(&c.entries[c.evictionIndex].key)
-		}
 		isRecent := c.insertCount-e.lastUse < uint64(len(c.entries)/2) && probeCount < maxEvictionProbes/2
 		if isRecent || e.pinCount.Load() != 0 || e.isDirty() && !s.storeEntry(e, false) {
 			probeCount++

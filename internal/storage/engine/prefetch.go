@@ -17,8 +17,6 @@ type PrefetchHint struct {
 	Key Key
 	// NeedsState says that the request needs more than the digest of the key, and NeedsValues that it needs the whole marker and the register values.
 	NeedsState, NeedsValues bool
-	// PrecedesChange has the state decoded into the cache, if that needs no I/O.
-	PrecedesChange bool
 }
 
 // Prefetch starts loading the states of keys into the processor cache.
@@ -56,13 +54,6 @@ func (s *Store) prefetchChunk(hints []PrefetchHint) {
 	for _, hint := range uncached {
 		if hint.NeedsState {
 			s.states.PrefetchRecord(&hint.Key)
-		}
-	}
-	for _, hint := range uncached {
-		if hint.PrecedesChange {
-			if e, _ := s.pinEntryLocked(&hint.Key, false); e != nil {
-				e.unpin()
-			}
 		}
 	}
 }

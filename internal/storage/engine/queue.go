@@ -80,7 +80,7 @@ func (o *operation) adoptState() {
 	if o.stateMemory == nil {
 		o.stateMemory = new(statelog.StateMemory)
 	}
-	o.stateMemory.AdoptOther(&o.Mutation.State)
+	o.stateMemory.Adopt(&o.Mutation.State)
 }
 
 func (s *Store) unpinDependencies(o *operation) {

@@ -91,27 +91,3 @@ func readBoot(reader *diskformat.Reader, boots []protocol.BootID) (boot protocol
 	}
 	return boot, value&1 != 0
 }
-
-func (t *BootTable) encodeShortHolders(holders *[protocol.SlotCount]protocol.Holder) (codes [protocol.SlotCount]byte, isShort bool) {
-	boots := t.GetBoots()
-	for index := range holders {
-		holder := &holders[index]
-		code := t.findCachedCode(boots, holder.Boot)
-		if code-1 >= 63 || holder.Slot != protocol.Slot(index) || holder.Boot == 0 {
-			return codes, false
-		}
-		codes[index] = byte(code << 1)
-	}
-	return codes, true
-}
-
-func decodeShortHolders(holders *[protocol.SlotCount]protocol.Holder, codes *[protocol.SlotCount]byte, boots []protocol.BootID) bool {
-	for index, value := range codes {
-		code := uint(value>>1) - 1
-		if value&0x81 != 0 || code >= uint(len(boots)) {
-			return false
-		}
-		holders[index] = protocol.Holder{Slot: protocol.Slot(index), Boot: boots[code]}
-	}
-	return true
-}

@@ -85,9 +85,6 @@ func AppendKeyState(buffer []byte, boots *BootTable, state *protocol.KeyState, s
 
 func appendLiveMarker(buffer []byte, boots *BootTable, marker *protocol.Marker) []byte {
 	buffer = diskformat.AppendLayout(buffer, marker)
-	if codes, isShort := boots.encodeShortHolders(&marker.Holders); isShort {
-		return append(diskformat.AppendSlotSet(buffer, protocol.AllSlots), codes[:]...)
-	}
 	var present protocol.SlotSet
 	for index := range protocol.Slot(protocol.SlotCount) {
 		if marker.Holders[index] != (protocol.Holder{}) {
@@ -165,14 +162,7 @@ func (m *StateMemory) Decode(state *protocol.KeyState, value []byte, table *Boot
 
 func readLiveMarker(reader *diskformat.Reader, boots []protocol.BootID, marker *protocol.Marker) {
 	reader.ReadLayout(marker)
-	present := reader.ReadSlotSet()
-	if saved := *reader; present == protocol.AllSlots && reader.Len() >= protocol.SlotCount {
-		if decodeShortHolders(&marker.Holders, (*[protocol.SlotCount]byte)(reader.ReadRaw(protocol.SlotCount)), boots) {
-			return
-		}
-		*reader = saved
-	}
-	for index := range present.All() {
+	for index := range reader.ReadSlotSet().All() {
 		boot, isHandedOff := readBoot(reader, boots)
 		marker.Holders[index] = (protocol.Holder{Slot: index, Boot: boot})
 		if isHandedOff {

@@ -32,24 +32,6 @@ func (m *StateMemory) Adopt(state *protocol.State) {
 	m.setText(state, append(append(append(storage[:0], headers...), tags...), attributes...), len(headers), len(headers)+len(tags))
 }
 
-// AdoptOther is a faster Adopt for a state that does not refer to m.
-func (m *StateMemory) AdoptOther(state *protocol.State) {
-	headers, tags, attributes := state.Values[protocol.RegisterHeaders], state.Values[protocol.RegisterTags], ""
-	if state.Marker != nil {
-		attributes = state.Marker.Attributes
-	}
-	if len(headers)+len(tags)+len(attributes) > inlineTextBytes {
-		m.Adopt(state)
-		return
-	}
-	text := buffer.AliasString(append(append(append(m.inlineText[:0], headers...), tags...), attributes...))
-	state.Values[protocol.RegisterHeaders], state.Values[protocol.RegisterTags] = text[:len(headers)], text[len(headers):][:len(tags)]
-	if state.Marker != nil {
-		m.marker, state.Marker = *state.Marker, &m.marker
-		m.marker.Attributes = text[len(headers)+len(tags):]
-	}
-}
-
 // setText copies the concatenation of the headers, the tags and the attributes of state. Its marker must be nil or that of m.
 func (m *StateMemory) setText(state *protocol.State, source []byte, headersEnd, tagsEnd int) {
 	var text string
@@ -78,7 +60,7 @@ type ViewBuffer struct {
 // CopyState overwrites b.State, which then shares only immutable memory with source.
 func (b *ViewBuffer) CopyState(source *protocol.KeyState) {
 	CopyKeyState(&b.State, source)
-	b.Memory.AdoptOther(&b.State.State)
+	b.Memory.Adopt(&b.State.State)
 }
 
 // CopyKeyState overwrites destination, and reuses the capacity of its fragments. The marker and the strings stay shared.
