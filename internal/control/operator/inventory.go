@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 
 	"ecstore/internal/placement"
 )
@@ -38,8 +39,13 @@ func PlanInventory(m *placement.Map, inventory []placement.Node, drainsUnlisted 
 		plan.addListedNode(listed, m.FindNode(listed.Name))
 	}
 	for _, node := range m.Nodes {
+		successorIndex := slices.IndexFunc(plan.Changes.Add, func(added placement.Node) bool { return added.Address == node.Address })
 		switch {
-		case isListed[node.Name] || node.State == placement.StateRemoved || node.State == placement.StateDraining:
+		case isListed[node.Name] || node.State == placement.StateRemoved:
+		case successorIndex >= 0 && !(drainsUnlisted && node.State == placement.StateDead):
+			return nil, fmt.Errorf("node %q has the address %s of node %q, which the file lacks: a server cannot be renamed, so keep its name, or remove it first and empty its disk",
+				plan.Changes.Add[successorIndex].Name, node.Address, node.Name)
+		case node.State == placement.StateDraining:
 		case drainsUnlisted:
 			plan.Steps = append(plan.Steps, PlanStep{Action: StepDrain, Name: node.Name})
 			plan.Changes.Drain = append(plan.Changes.Drain, node.Name)

@@ -42,3 +42,17 @@ func TestNodesExchangeAddressesOnlyTogetherAndAtVersion2(t *testing.T) {
 	m.ClusterVersion = format.Version1
 	require.ErrorIs(t, applyNodeUpdates(m, updates), format.ErrUpgradePending)
 }
+
+func TestInventoryCannotRenameAServer(t *testing.T) {
+	m := buildMapWithSpareNodes(t)
+	inventory := m.Clone().Nodes
+	inventory[3].Name = "renamed"
+	for _, drainsUnlisted := range []bool{false, true} {
+		_, err := PlanInventory(m, inventory, drainsUnlisted)
+		require.ErrorContains(t, err, `of node "storage-3", which the file lacks: a server cannot be renamed`)
+	}
+	m.Nodes[3].State = placement.StateDead
+	plan, err := PlanInventory(m, inventory, true)
+	require.NoError(t, err, "a dead server is removed at once, which frees its address")
+	require.Len(t, plan.Steps, 2)
+}
