@@ -90,6 +90,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 ## Storage engine
 
 - [A segment log with a checkpointed index](segment-log.md): how a server syncs many small changes cheaply.
+- [What the disks write under load](disk-writes.md): why the throughput dips while files grow, and what the steady state costs.
 - [Key states: a log and hash tables instead of Pebble](state-log.md): how a key's state is found with one read.
 - [A log for the fragments of a load](fragment-log.md): how a bulk load avoids compaction.
 - [Full disks](full-disks.md): how a full server can still delete.

@@ -84,6 +84,18 @@ The PUT run is too short for the compaction of the hard disks to reach its stead
 A build with the old limit of 128 KiB read objects of 256 KiB at 0.28 (0.27-0.33) instead of 0.42, and wrote them at 0.078 (0.071-0.089) instead of 0.074. On hard disks the copy saves nine of ten seeks.
 The price is 2.3 times the size instead of 1.4, within the existing limits on the space of copies. A proxy with slow links sends no long copy, because one server would get ten times its share.
 
+## Later changes
+
+These are CPU times from alternating runs on four cores of a busy Intel Xeon.
+
+| Change | Gain by itself |
+|---|---|
+| With TLS, 128 KiB are encrypted at a time and sent at once. A whole frame used to go into a buffer that doubled six times. | The servers take 383 and 385 ms for a GET of 256 MiB, instead of 446 twice. |
+| A fragment of one record is opened without a worker. | The servers take 571 to 686 µs for a range of 256 KiB, instead of 782 to 933, and up to 9% less for a GET of 2 MB. |
+| MD5 in 16 lanes with `minio/md5-simd` (not kept) | It hashes 1.9 GB per CPU-second for 16 uploads, against 0.7. But one goroutine serves all lanes: four uploads gain nothing and take twice as long, and a single one costs 70% more. |
+
+A GET of 256 MiB spends 61% of its time in the kernel's four copies, 17% in three checksums and 11% in the proxy's one copy. Twice MinIO's figure would need `sendfile`, which only a cluster on loopback could use, because every other one has TLS.
+
 ## Not built
 
 A GET of 2 MB now takes 10 opens, 10 windows and 10 one-way closes, instead of 40 windows. The reply to an open could carry the first window, but the proxy would have to reserve memory

@@ -50,6 +50,20 @@ overwrites would otherwise be copied about five times (arithmetic).
 A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The first preceded the conversion, the second fell into the moves that follow it, and three servers lost their flash before the fourth.
 The quota was 64 MiB, of which over 90% came to be used. The history of 114,186 operations had no violation, and all 6,000 objects ended with 14 fragments.
 
+## A small quota
+
+With a quota of 64 MiB and unthrottled large PUTs on emulated disks, the directory reached 77 MB, and up to a tenth of the PUTs got 503. There were three causes. The rows are cumulative, with one run each of 2 MB PUTs from 128 clients on four busy cores.
+
+| Change | Largest directory, MB | Servers' CPU-ms per PUT |
+|---|---|---|
+| None | 77 | 28 |
+| Free files counted as spare space, but stayed while other files grew. A growing segment now deletes them. The backlog now also delays acknowledgements before it refuses anything. | 67, within the quota | 36 |
+| One group can be twenty segments long. Its file was recycled for a short segment, which then counted as garbage and was compacted at once. Such a file is now deleted. | 34 | 12 |
+
+After the last change, no PUT of 2 MB, 8 MiB or 32 MiB was refused, and the rate had doubled. Holding the requests instead of their replies would need their memory, and would reorder them with barriers. Not reading the socket would also stop the other disks of a host.
+
+`scripts/check-power-loss` now repeats the run through power losses. Six of them, with three lost flash directories, left no violation in 11,800 measured answers. With a build that omits the log's sync, the cluster does not start again after the first.
+
 ## The scrub
 
 A scrub in key order takes 2.1 seeks per tile. Reading segments in order is simple, but a segment does not say which records are live, and damage can erase a record without a trace. The scrub therefore counts: it starts from the segment's live bytes,
