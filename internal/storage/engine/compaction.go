@@ -108,7 +108,7 @@ func (c *compaction) copyLiveRecords(g *segment) error {
 			if err := c.copyIfLive(location, encoded); err != nil {
 				return err
 			}
-			c.slice.advance(1)
+			c.slice.advance(1 + len(encoded)/bytesPerStep)
 		}
 		offset = header.GetEnd()
 	}

@@ -8,6 +8,8 @@ const (
 	// pauseDuration outlasts one pass of the scheduler, which polls the network only when no goroutine is runnable.
 	pauseDuration = 50 * time.Microsecond
 	stepsPerCheck = 32
+	// Reading, verifying and copying bytesPerStep bytes takes about one step.
+	bytesPerStep = 2 << 10
 )
 
 // timeSlice makes a background goroutine pause regularly. Otherwise two of them occupy two processors
