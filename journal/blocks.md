@@ -94,7 +94,19 @@ These are CPU times from alternating runs on four cores of a busy Intel Xeon.
 | A fragment of one record is opened without a worker. | The servers take 571 to 686 µs for a range of 256 KiB, instead of 782 to 933, and up to 9% less for a GET of 2 MB. |
 | MD5 in 16 lanes with `minio/md5-simd` (not kept) | It hashes 1.9 GB per CPU-second for 16 uploads, against 0.7. But one goroutine serves all lanes: four uploads gain nothing and take twice as long, and a single one costs 70% more. |
 
-A GET of 256 MiB spends 61% of its time in the kernel's four copies, 17% in three checksums and 11% in the proxy's one copy. Twice MinIO's figure would need `sendfile`, which only a cluster on loopback could use, because every other one has TLS.
+Windows of 320 KiB with a read-ahead of 640 KiB, which should stay in the cache, cost 6 to 9% more.
+
+Five clusters then ran side by side on four cores each of an AMD EPYC, on tmpfs, for 2.5 s per load. Cells are MB per CPU-second in three runs. All shared the memory bandwidth, so they are lower than above. A run has only about ten transfers of 256 MiB.
+
+| Load | ba600c4 | Now | ba600c4, TLS | Now, TLS | MinIO 2025-01 |
+|---|---|---|---|---|---|
+| Range of 256 KiB | 108, 117, 125 | 144, 166, 168 | 79, 93, 88 | 114, 125, 129 | 8, 11, 12 |
+| GET 2 MB | 268, 278, 299 | 290, 295, 302 | 201, 194, 213 | 229, 228, 213 | 52, 59, 59 |
+| PUT 2 MB | 114, 100, 112 | 91, 124, 130 | 77, 96, 84 | 100, 100, 118 | 23, 37, 32 |
+| GET 256 MiB | 263, 294, 309 | 268, 346, 336 | 146, 210, 193 | 208, 249, 240 | 379, 376, 344 |
+| PUT 256 MiB | 87, 164, 151 | 84, 140, 179 | 101, 131, 127 | 78, 125, 122 | 151, 137, 150 |
+
+At 256 MiB the target is still missed: the medians are 0.9 times MinIO's. A GET of 256 MiB spends 61% of its time in the kernel's four copies, 17% in three checksums and 11% in the proxy's one copy. Twice MinIO's figure would need `sendfile`, which only a cluster on loopback could use, because every other one has TLS.
 
 ## Not built
 

@@ -42,7 +42,11 @@ The [sizing page](../docs/operator/sizing.md#hard-disks) has the rates. With the
 | 2 MB PUT | 16.8 seeks | 0.7 |
 | 2 MB GET | 10.6 seeks | 10.5 |
 
-The tiles' p99 beside large objects was 1.3 to 1.9 times that of the same run without them in the least disturbed of three runs, and up to 3.8 times in the others. The effect of the tiers on a server with one SSD has not been timed.
+The tiles' p99 beside large objects was 1.3 to 1.9 times that of the same run without them in the least disturbed of three runs, and up to 3.8 times in the others. In three later runs on a quiet host it was 1.0 to 1.9 times, except beside 200 PUTs a second: 2.2, 2.4 and 1.8.
+The mover then never paused within a round, because its time slice counted a record of 200 KB as one microsecond. That is corrected, but its effect on the p99 has not been measured.
+
+The tiers cost a server with one SSD nothing that can be measured. Builds from before (06df7715) and after (ffe29a45) got the messages of `BenchmarkPeakMessages` at the same time, and the later one took 0.98, 0.99, 1.01 and 0.99 times the CPU time.
+Whole clusters on 12 cores, beside other benchmarks, answered 14,300, 14,500 and 17,500 tile operations a second before, and 12,300, 14,600 and 16,100 after. The one that ran first won each pair. For PUTs of 2 MB they had 217, 269 and 350 against 218, 302 and 307.
 
 Uniform overwrites of 600 objects of 2 MB write the hard disks 1.67 times per byte, and take 72 ms of disk time each, with bulk segments of 16 MiB. A unit test has 1.57, and exceeds its limit of 2 with the 20% of garbage of an SSD. Compaction keeps the 50% on an idle server too, because a trickle of
 overwrites would otherwise be copied about five times (arithmetic).
