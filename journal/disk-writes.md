@@ -12,7 +12,7 @@ A script printed the counters of the device and of one server every second, on 3
 | Suspect | Observation |
 |---|---|
 | Compaction | It copied 1 to 4 MB/s beside a log of 35 MB/s. A build without it still had a dip, with 44 to 52% of the processors idle and no time withheld. |
-| Zeros, padding and the state log | The device wrote at most about a tenth more than the 14 logs. Groups of 350 KB get no zeros. |
+| Zeros, padding and the state log | The device wrote up to a fifth more than 14 times the log of that server, compaction included. Groups of 350 KB get no zeros. |
 | The rule for slow syncs | It allows 83 groups a second or more, and the dips had 35 to 62. |
 | The disk | In a dip its throughput halves. The load of 3 million new keys, which has no garbage at all, had the same dips. |
 
