@@ -235,6 +235,10 @@ type ListRequest struct {
 	ReduceHeaders func(headers string) string
 	// IncludesHidden also lists the keys with a hidden marker.
 	IncludesHidden bool
+	// AllowsEmptyPage lets a page that has found only hidden markers by its deadline end with ListPage.SkippedKey instead of an error.
+	AllowsEmptyPage bool
+	// FollowsSkippedKey says that StartAfter is such a key, so its common prefix is not excluded.
+	FollowsSkippedKey bool
 }
 
 // ListEntry is a key with its Info (without Tags), or a common prefix.
@@ -248,6 +252,8 @@ type ListEntry struct {
 type ListPage struct {
 	Entries   []ListEntry
 	Truncated bool
+	// SkippedKey is set in a truncated page without entries. No entry is at or before it.
+	SkippedKey string
 }
 
 // Store is the object store as the S3 front end sees it. Every step of a call ends by its own deadline.

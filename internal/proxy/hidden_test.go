@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/testutil/virtualtime"
@@ -71,6 +73,33 @@ func TestTagMergeKeepsTheHigherTimestamp(t *testing.T) {
 			current, err := p.Get(object.GetRequest{Key: "b/tile", MetadataOnly: true})
 			require.NoError(t, err)
 			require.Equal(t, step.expected, current.Tags)
+		}
+	})
+}
+
+func TestListingContinuesAfterMoreHiddenMarkersThanFitItsDeadline(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		p, cluster := newSmallProxy(t, t.TempDir())
+		for index := range 100 {
+			_, err := putWithEnvelope(p, object.PutRequest{Key: fmt.Sprintf("b/a/%03d", index)}, "", object.Envelope{IsHidden: index < 99})
+			require.NoError(t, err)
+		}
+		for _, node := range cluster.Nodes {
+			node.Faults.SetSettings(fault.Settings{ReplyDelayMilliseconds: 1900})
+		}
+		request := object.ListRequest{Prefix: "b/", Delimiter: "/", Limit: 1}
+		_, err := p.List(request)
+		require.ErrorIs(t, err, object.ErrUnavailable)
+		request.AllowsEmptyPage = true
+		for {
+			page, err := p.List(request)
+			require.NoError(t, err)
+			if len(page.Entries) > 0 {
+				require.Equal(t, "b/a/", page.Entries[0].Key)
+				return
+			}
+			require.Greater(t, page.SkippedKey, request.StartAfter)
+			request.StartAfter, request.FollowsSkippedKey = page.SkippedKey, true
 		}
 	})
 }

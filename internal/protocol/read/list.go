@@ -19,6 +19,8 @@ import (
 type ListRound struct {
 	// IncludesHidden makes a key with a hidden marker present.
 	IncludesHidden bool
+	// LastHiddenKey is the last key that Merge has otherwise found absent for its hidden marker.
+	LastHiddenKey string
 
 	keys         protocol.KeyRange
 	partitions   []protocol.PartitionID
@@ -226,7 +228,11 @@ func (l *ListRound) decideKey(key string, exhausted bool) (_ *protocol.ListEntry
 		if entry == nil || slices.ContainsFunc(watermarks[:], isAboveEntry) || !known.Confirmed.Covers(&entry.ID) || known.MayBeFenced(entry.ID.Version) {
 			continue
 		}
-		if !entry.IsLive || !l.IncludesHidden && protocol.HasHiddenFlag(entry.Attributes) {
+		if !entry.IsLive {
+			return nil, true
+		}
+		if !l.IncludesHidden && protocol.HasHiddenFlag(entry.Attributes) {
+			l.LastHiddenKey = key
 			return nil, true
 		}
 		return entry, true

@@ -60,7 +60,8 @@ func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) 
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
-// truncated page has fewer entries than request.Limit only if the deadline passed or the next key is unreadable, and at least one.
+// truncated page has fewer entries than request.Limit only if the deadline passed or the next key is unreadable, and at least one
+// unless request.AllowsEmptyPage.
 func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 	deadline := l.cluster.GetTiming().Deadline
 	permit := admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing, Deadline: time.Now().Add(deadline)}
@@ -76,20 +77,24 @@ func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 	defer cancel()
 
 	// One entry beyond the limit proves that the page is truncated.
-	entries, err := l.collectEntries(ctx, request, request.Limit+1)
+	var skippedKey string
+	entries, err := l.collectEntries(ctx, request, request.Limit+1, &skippedKey)
 	switch _, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err); {
 	case len(entries) > request.Limit:
 		return object.ListPage{Entries: entries[:request.Limit], Truncated: true}, nil
 	case (isUnresolved || errors.Is(err, protocol.ErrDeadline)) && len(entries) > 0:
 		return object.ListPage{Entries: entries, Truncated: true}, nil
+	case errors.Is(err, protocol.ErrDeadline) && request.AllowsEmptyPage && skippedKey != "":
+		return object.ListPage{Truncated: true, SkippedKey: skippedKey}, nil
 	case err != nil:
 		return object.ListPage{}, err
 	}
 	return object.ListPage{Entries: entries}, nil
 }
 
-// collectEntries returns the first count entries, or with an error those that are decided so far.
-func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest, count int) (entries []object.ListEntry, _ error) {
+// collectEntries returns the first count entries, or with an error those that are decided so far. It sets skippedKey to the last
+// key with a hidden marker up to which they are complete.
+func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest, count int, skippedKey *string) (entries []object.ListEntry, _ error) {
 	keys := protocol.KeyRange{Prefix: request.Prefix, Delimiter: request.Delimiter, Start: request.Prefix}
 	if len(request.Prefix) > object.MaxKeyLength {
 		return nil, nil
@@ -97,7 +102,12 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 	// No key is longer than object.MaxKeyLength, so neither of these changes the result.
 	keys.Delimiter = keys.Delimiter[:min(len(keys.Delimiter), object.MaxKeyLength+1)]
 	startAfter := request.StartAfter[:min(len(request.StartAfter), object.MaxKeyLength+1)]
-	hasKeys := startAfter == "" || keys.SkipEntry(startAfter)
+	hasKeys := true
+	if request.FollowsSkippedKey {
+		hasKeys = keys.Advance(protocol.GetKeyEnd(startAfter))
+	} else if startAfter != "" {
+		hasKeys = keys.SkipEntry(startAfter)
+	}
 	var examples []example
 	hasSampled := false
 	options := roundOptions{amplification: 1, maxServerLimit: wire.MaxListEntries, reduceHeaders: request.ReduceHeaders, includesHidden: request.IncludesHidden}
@@ -126,6 +136,9 @@ func (l *Lister) collectEntries(ctx context.Context, request object.ListRequest,
 			return appendFolded(entries, present, &keys), err
 		}
 		entries, examples, end = checkExamples(appendFolded(entries, present, &keys), examples, end)
+		if options.lastHiddenKey != "" && end.Includes(options.lastHiddenKey) {
+			*skippedKey = options.lastHiddenKey
+		}
 		hasKeys = keys.Advance(end) && (len(entries) == 0 || keys.SkipEntry(entries[len(entries)-1].Key))
 	}
 	return entries, nil
@@ -183,7 +196,7 @@ func (l *Lister) resolveItems(ctx context.Context, keys *protocol.KeyRange, item
 // hasReadableKey reports whether a key with prefix is known to be present.
 func (l *Lister) hasReadableKey(ctx context.Context, prefix string, includesHidden bool) bool {
 	for request := (object.ListRequest{Prefix: prefix, IncludesHidden: includesHidden}); ; {
-		entries, err := l.collectEntries(ctx, request, 1)
+		entries, err := l.collectEntries(ctx, request, 1, new(string))
 		unresolved, isUnresolved := errors.AsType[*object.UnresolvedKeyError](err)
 		if len(entries) > 0 || !isUnresolved {
 			return len(entries) > 0

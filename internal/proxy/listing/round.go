@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"ecstore/internal/base/admission"
@@ -68,6 +69,8 @@ type roundOptions struct {
 	amplification, maxServerLimit int
 	reduceHeaders                 func(string) string
 	includesHidden                bool
+	// lastHiddenKey is read.ListRound.LastHiddenKey of the latest round.
+	lastHiddenKey string
 }
 
 func (l *Lister) newRound(keys protocol.KeyRange) *round {
@@ -115,7 +118,7 @@ func (l *Lister) runRound(ctx context.Context, keys protocol.KeyRange, examples 
 	r.IncludesHidden = options.includesHidden
 	r.sendFirstRequests()
 	items, end, err := r.Merge(limit, r.collectReplies(ctx))
-	options.maxServerLimit = r.getNextServerLimit()
+	options.maxServerLimit, options.lastHiddenKey = r.getNextServerLimit(), strings.Clone(r.LastHiddenKey)
 	switch {
 	case err == nil:
 		entries, err := l.resolveItems(ctx, &keys, items, options)

@@ -22,6 +22,8 @@ type listing struct {
 	prefix, delimiter, encodingType string
 	marker                          string
 	limit                           int
+	// canResumeInPrefix says that the response has a continuation token, and followsSkippedKey is that of object.ListRequest.
+	canResumeInPrefix, followsSkippedKey bool
 }
 
 func (r *request) parseListing(markerName, limitName string) (l listing, err error) {
@@ -128,6 +130,8 @@ type objectPage struct {
 	objects  []objectElement
 	// nextMarker is empty unless the page is truncated.
 	nextMarker string
+	// endsWithSkippedKey says that nextMarker is a delete marker, and that the page is empty.
+	endsWithSkippedKey bool
 }
 
 // explainFailure names the key that has blocked a listing, if err has one.
@@ -149,6 +153,8 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 	}
 	if l.limit > 0 {
 		request := l.getStoreRequest()
+		// A marker within a common prefix would exclude the remainder of that.
+		request.AllowsEmptyPage, request.FollowsSkippedKey = l.canResumeInPrefix || l.delimiter == "", l.followsSkippedKey
 		if !hasMetadata {
 			request.ReduceHeaders = metadata.RemoveLines
 		}
@@ -161,6 +167,9 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		}
 	}
 	page.elements = l.newPageElements(stored.Truncated)
+	if stored.SkippedKey != "" {
+		page.nextMarker, page.endsWithSkippedKey = stored.SkippedKey[len(l.bucketPrefix):], true
+	}
 	page.objects = make([]objectElement, 0, len(stored.Entries))
 	for index, entry := range stored.Entries {
 		key := entry.Key[len(l.bucketPrefix):]
@@ -218,11 +227,13 @@ func (s *Server) listObjectsV2(r *request) error {
 	startAfter := l.encodeOptionalKey(l.marker)
 	var token *string
 	if text, found := r.query.Lookup("continuation-token"); found {
-		token = &text
+		token = new(text)
+		text, l.followsSkippedKey = strings.CutPrefix(text, skippedKeyTag)
 		if l.marker, err = decodeToken(text, l.marker); err != nil {
 			return err
 		}
 	}
+	l.canResumeInPrefix = true
 	var template objectElement
 	if strings.EqualFold(r.query.Get("fetch-owner"), "true") {
 		template.Owner = owner
@@ -230,6 +241,10 @@ func (s *Server) listObjectsV2(r *request) error {
 	page, err := s.listPage(r, &l, template)
 	if err != nil {
 		return err
+	}
+	nextToken := encodeToken(page.nextMarker)
+	if page.endsWithSkippedKey {
+		nextToken = skippedKeyTag + nextToken
 	}
 	return r.sendDocument("ListBucketResult", struct {
 		Name                  string
@@ -240,10 +255,13 @@ func (s *Server) listObjectsV2(r *request) error {
 		pageElements
 		Contents []objectElement
 	}{
-		r.bucketName, startAfter, token, encodeToken(page.nextMarker),
+		r.bucketName, startAfter, token, nextToken,
 		l.limit, len(page.objects) + len(page.elements.CommonPrefixes), page.elements, page.objects,
 	})
 }
+
+// skippedKeyTag, which base64 does not use, starts the token of a page that endsWithSkippedKey.
+const skippedKeyTag = "."
 
 func encodeToken(marker string) string { return base64.RawURLEncoding.EncodeToString([]byte(marker)) }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
@@ -19,6 +20,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
 	"ecstore/internal/storage/storagetest"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // newVersioningFixture has an unversioned bucket on a cluster, whose store it also returns.
@@ -288,4 +290,43 @@ func TestPublicBucketHidesItsNoncurrentVersions(t *testing.T) {
 	for _, query := range []string{"versionId=", "tagging&versionId="} {
 		f.requireError(403, "AccessDenied", f.sendRequest(f.newRequest("GET", "/tiles/a?"+query+old, "")))
 	}
+}
+
+// slowListingStore finds only a delete marker in its first page, as a store does that has more of them than fit in its deadline.
+type slowListingStore struct{ object.Store }
+
+func (s slowListingStore) List(request object.ListRequest) (object.ListPage, error) {
+	switch {
+	case request.StartAfter == "" && request.AllowsEmptyPage:
+		return object.ListPage{Truncated: true, SkippedKey: "tiles/a/deleted"}, nil
+	case request.StartAfter == "":
+		return object.ListPage{}, object.ErrUnavailable
+	case request.FollowsSkippedKey:
+		request.StartAfter = ""
+	}
+	return s.Store.List(request)
+}
+
+func newSlowListingFixture(t *testing.T) *fixture {
+	f := newFixture(t, func(config *s3.Config) { config.Store = slowListingStore{config.Store} })
+	f.putObject("a/kept", nil)
+	return f
+}
+
+func TestListingContinuesAfterAnEmptyPage(t *testing.T) {
+	f := newSlowListingFixture(t)
+	pages := awss3.NewListObjectsV2Paginator(f.client, &awss3.ListObjectsV2Input{Bucket: bucket, Delimiter: aws.String("/")})
+	for expectedCount := range 2 {
+		page, err := pages.NextPage(t.Context())
+		require.NoError(t, err)
+		require.Len(t, page.CommonPrefixes, expectedCount)
+	}
+	require.Contains(t, f.sendSigned("GET", "/tiles", "").body, "<NextMarker>a/deleted</NextMarker>")
+}
+
+func TestKnownIssueListingWithAMarkerAndADelimiterStopsAtManyDeleteMarkers(t *testing.T) {
+	f := newSlowListingFixture(t)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Equal(t, 200, f.sendSigned("GET", "/tiles?delimiter=/", "").StatusCode)
+	})
 }
