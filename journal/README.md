@@ -86,6 +86,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Usage per bucket](bucket-usage.md): how objects are counted without a listing.
 - [The change feed](change-feed.md): how every change is found in the servers' lists, and how a lost deletion is noticed.
 - [Lifecycle rules](lifecycle.md): how expiry spares an object that has just changed.
+- [Versioning](versioning.md): how a key keeps its versions without a change of its GET, and what that costs.
 
 ## Storage engine
 

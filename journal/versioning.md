@@ -1,0 +1,50 @@
+# Versioning
+
+## The problem
+
+A key for one prefix deleted 1,024 tiles in under a second, and nothing could bring them back. The next backup run then copied a bad render over the good one. The constraint was the main job: the GET of a current tile must stay as it is,
+and an unversioned bucket must pay nothing.
+
+## Where the versions are
+
+| Option | Why not |
+|---|---|
+| A pointer at the key, and every version elsewhere, as in Swift and Ceph RGW | Each GET takes two reads, and races leave the pointer stale. |
+| All versions in the record of the key, as in MinIO | The record of a hot tile grows without bound, and travels with every vote and catch-up. |
+| The current version at the key, and a copy of each older one at a hidden key | Chosen. An overwrite pays for a copy, and nothing else changes. |
+
+The rules came from a model over linearizable keys, which had passed a million schedules. [The design](../docs/design/versioning.md) has them.
+
+## Decisions while building it
+
+**The hidden flag is a prefix of the attributes, not a field of the marker.** A field would have changed three codecs (wire, log record and key state) and every comparison of markers. The version ID and the stamp of replication had to go into the
+attributes anyway. Storage servers test one byte, for usage and for the end of a common prefix.
+
+**A large body is staged and linked.** The first plan was to keep its fragments after a failed condition and read them back, as an upload does that has lost servers. That moves the whole body again for each lost race, and the last piece has
+not always landed when the condition fails. Staging under the object's own key failed on paper: the staged fragments count as an unfinished write, which dates the version 9 s early. They therefore land under a key in the namespace of the parts.
+It costs a large PUT one more round. Eight clients that overwrite one object of 8 MiB through two proxies got no refusal.
+
+**The copies have a budget of their own.** A write holds the memory of its body while it copies the version that it replaces. With one budget, 80 concurrent overwrites of 640 KiB would each wait for memory that the others hold.
+
+**Expiry runs in the proxies.** The storage servers have the keys and tags on their disks, and expire unversioned buckets. But a delete marker needs a copy of the head, which needs the encoder, and `NewerNoncurrentVersions` needs a quorum listing.
+The price is that one proxy scans a bucket. Its rate on billions of keys has not been measured.
+
+**The first phase of enabling is the suspended mode.** The model had a third mode, with writes that are conditional on an unversioned head. A null version with a time of its own gives the same guarantee, and `Suspended` needs it anyway.
+It also keeps the ID zero from being written again after its deletion record.
+
+**A copy of a version to its own key reuses the promotion.** An ordinary CopyObject would have limited `ecstore restore` to 5 GiB, moved the bytes, and changed the ETag of a multipart object.
+
+**An unconditional write within a history interval was rejected.** It would save two of four rounds. But it could replace a delete marker or the first version of the next interval, and a failed one blocks the key's conditional writes while a server is down.
+
+## What the tests found
+
+- **An old deletion record could expire during a copy of its version.** The model never removed records. In the first 2,000 fresh seeds, a deletion crashed after its record, and the version stayed at the head for two hours. Expiry then settled the key and
+  removed the record, while a PUT that had read the head was about to create its entry. The deleted version came back. A record is now renewed before its version leaves the head, which costs an update only after such a crash.
+- **Three mutants had been caught only through that bug.** After the fix, 30,000 seeds missed them. The renewal of a promotion's source needed a further check, that an expired version never reappears. The other two got scripts that try each step.
+- **Full disks refused the deletion of a version,** because its record is a write. The land, the reservation and the commit of a record each needed the space class of a delete.
+- **A listing could never pass many delete markers.** A page without entries failed at its deadline, and each retry started over. It now ends empty and truncated. Version 1 of ListObjects cannot say where to continue inside a common prefix, which remains a known issue.
+- **The first fault test took 280 s instead of 84.** It waited for all keys to be settled while its clients contended for three of them.
+
+## Cost
+
+COST
