@@ -10,11 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/admission"
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
 	"ecstore/internal/protocol/quorum"
+	"ecstore/internal/proxy/transfer"
 )
 
 // maxSourceReads bounds the concurrent metadata reads of one Compose.
@@ -102,6 +104,8 @@ type partJoiner struct {
 	marker      *protocol.Marker
 	partMarkers []*protocol.Marker
 	isLinkable  bool
+	// readBudget, if not nil, replaces the stream budget for the downloads of the sources.
+	readBudget *transfer.Budget
 	// hasPlacedLinks says that links have landed: on all home slots, or else at handoffPlacements.
 	hasPlacedLinks    bool
 	handoffPlacements *quorum.Placements
@@ -167,15 +171,18 @@ func (j *partJoiner) CopyParts(version protocol.VersionID, completeOptions func(
 	return err
 }
 
-func (p *Proxy) writeSource(destination io.Writer, source object.Source) error {
+func (j *partJoiner) writeSource(destination io.Writer, source object.Source) error {
 	var part object.Object
-	if _, err := p.readSource(source, false, &part); err != nil {
+	if _, err := j.proxy.readSource(source, false, &part); err != nil {
 		return err
 	}
 	defer part.Close()
 	if part.Body == nil {
 		_, err := destination.Write(part.Bytes.GetBytes())
 		return err
+	}
+	if download, isDownload := part.Body.(*transfer.Download); isDownload && j.readBudget != nil {
+		download.SetAccount(j.readBudget.GetAccount(source.Key, admission.PriorityInteractive))
 	}
 	return part.Body.WriteRange(destination, 0, part.Size)
 }

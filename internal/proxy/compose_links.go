@@ -211,7 +211,7 @@ func (j *partJoiner) openSources(sources []object.Source) io.ReadCloser {
 	go func() {
 		var err error
 		for i := 0; i < len(sources) && err == nil; i++ {
-			err = j.proxy.writeSource(writer, sources[i])
+			err = j.writeSource(writer, sources[i])
 		}
 		writer.CloseWithError(err)
 	}()

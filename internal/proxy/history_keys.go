@@ -123,7 +123,7 @@ func (k *historyKeys) writeCopy(sourceKey string, source *protocol.State, reques
 	marker := &protocol.Marker{Size: original.Size, Checksum: original.Checksum, Seed: original.Seed, Parts: original.Parts, Attributes: original.Attributes}
 	request.Sources, request.Tags = []object.Source{{Key: sourceKey, Size: marker.Size, Checksum: marker.Checksum}}, source.Values[protocol.RegisterTags]
 	joiner := &partJoiner{
-		proxy: k.proxy, marker: marker, partMarkers: []*protocol.Marker{marker}, isLinkable: true,
+		proxy: k.proxy, marker: marker, partMarkers: []*protocol.Marker{marker}, isLinkable: true, readBudget: k.proxy.historyReadBudget,
 		sources: sourceList{{Key: sourceKey, Version: source.ID.Version.ID}}, request: &request,
 	}
 	options := change.WriteOptions{Version: generateVersionID(), Condition: condition, TagTimestamp: source.ID.Metadata[protocol.RegisterTags]}
@@ -146,7 +146,7 @@ func (k *historyKeys) writeCopy(sourceKey string, source *protocol.State, reques
 	return k.copyBytes(joiner, source, options)
 }
 
-// copyBytes writes the one source of joiner. It has a budget of its own, because the writes that wait for it may have used up the others.
+// copyBytes writes the one source of joiner. It has budgets of its own, because the writes that wait for it may have used up the others.
 func (k *historyKeys) copyBytes(joiner *partJoiner, source *protocol.State, options change.WriteOptions) error {
 	p, content, marker := k.proxy, joiner.request.Sources[0], options.Marker
 	request := object.PutRequest{Key: joiner.request.Key, Size: marker.Size, Headers: joiner.request.Headers, Tags: joiner.request.Tags}
@@ -174,10 +174,29 @@ func (k *historyKeys) copyBytes(joiner *partJoiner, source *protocol.State, opti
 		defer result.Close()
 		body = bytes.NewReader(result.Bytes.GetBytes())
 	} else if marker.Size > 0 {
-		stream := joiner.openSources(joiner.request.Sources)
+		stream := &lazyReader{openSource: func() io.ReadCloser { return joiner.openSources(joiner.request.Sources) }}
 		defer stream.Close()
 		body = stream
 	}
 	_, err := p.writeBody(p.historyBudget, body, &request, options, nil)
 	return err
+}
+
+// lazyReader opens its source at the first Read, so that a download holds no memory while its writer waits for some.
+type lazyReader struct {
+	openSource func() io.ReadCloser
+	source     io.ReadCloser
+}
+
+func (r *lazyReader) Read(buffer []byte) (int, error) {
+	if r.source == nil {
+		r.source = r.openSource()
+	}
+	return r.source.Read(buffer)
+}
+
+func (r *lazyReader) Close() {
+	if r.source != nil {
+		r.source.Close()
+	}
 }

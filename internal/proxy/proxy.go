@@ -26,7 +26,7 @@ const (
 	streamMemory = 192 << 20
 	// inlineUploadMemory bounds the other uploads. Responses share its limit on pinned memory.
 	inlineUploadMemory = 128 << 20
-	// historyMemory bounds the copies between the heads and the entries of versioned keys.
+	// historyMemory bounds the copies between the heads and the entries of versioned keys, once for reading and once for writing.
 	historyMemory = 32 << 20
 	// assemblyMemory bounds the reads of objects up to one stripe.
 	assemblyMemory = 192 << 20
@@ -66,12 +66,14 @@ type Proxy struct {
 	startTime      time.Time
 	clockAgreement change.ClockAgreement
 
-	streamBudget, inlineBudget, historyBudget *transfer.Budget
-	assemblyBudget                            *transfer.AssemblyBudget
-	limiter                                   *admission.Limiter
-	fetches                                   *fetchLimiter
-	readSharer                                readSharer
-	putSharer, tagSharer                      sharer
+	streamBudget, inlineBudget *transfer.Budget
+	// historyBudget is for the writes of the copies within a history, and historyReadBudget for their downloads.
+	historyBudget, historyReadBudget *transfer.Budget
+	assemblyBudget                   *transfer.AssemblyBudget
+	limiter                          *admission.Limiter
+	fetches                          *fetchLimiter
+	readSharer                       readSharer
+	putSharer, tagSharer             sharer
 	// overwriteSharer has the PUTs whose only condition is that the key exists.
 	overwriteSharer sharer
 	// intervalSharer and versionTagSharer have the PUTs and tag updates of versioned keys.
@@ -92,7 +94,7 @@ func New(config Config) *Proxy {
 		metrics: newMetrics(config.Registerer), startTime: time.Now(),
 	}
 	p.streamBudget, p.inlineBudget = transfer.NewBudget(streamMemory, config.SpoolDirectory), transfer.NewBudget(inlineUploadMemory, config.SpoolDirectory)
-	p.historyBudget = transfer.NewBudget(historyMemory, config.SpoolDirectory)
+	p.historyBudget, p.historyReadBudget = transfer.NewBudget(historyMemory, config.SpoolDirectory), transfer.NewBudget(historyMemory, config.SpoolDirectory)
 	if config.CacheBytes > 0 {
 		p.stripes = transfer.NewStripeCache(p.cache)
 	}

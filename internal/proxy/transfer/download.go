@@ -85,6 +85,9 @@ func expectHomeFragments(config *fetch.Config, streams *Streams, present protoco
 	}
 }
 
+// SetAccount replaces the account of OpenDownload, before the first WriteRange.
+func (d *Download) SetAccount(account Account) { d.account = account }
+
 // Close implements object.Body.
 func (d *Download) Close() {
 	d.Fetcher.Close()

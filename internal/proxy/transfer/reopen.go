@@ -36,7 +36,7 @@ func (d *Download) openSuccessor() bool {
 	body := d.Reopen(route.Key)
 	if next, isDownload := body.(*Download); isDownload && next.Fetcher.Version == d.Fetcher.Version {
 		d.Fetcher.Close()
-		d.successor, next.Cache = next, d.Cache
+		d.successor, next.Cache, next.account = next, d.Cache, d.account
 	} else if body != nil {
 		body.Close()
 	}
