@@ -24,7 +24,8 @@ attributes anyway. Storage servers test one byte, for usage and for the end of a
 not always landed when the condition fails. Staging under the object's own key failed on paper: the staged fragments count as an unfinished write, which dates the version 9 s early. They therefore land under a key in the namespace of the parts.
 It costs a large PUT one more round. Eight clients that overwrite one object of 8 MiB through two proxies got no refusal.
 
-**The copies have a budget of their own.** A write holds the memory of its body while it copies the version that it replaces. With one budget, 80 concurrent overwrites of 640 KiB would each wait for memory that the others hold.
+**The copies have budgets of their own.** A write holds the memory of its body while it copies the version that it replaces. With one budget, 80 concurrent overwrites of 640 KiB would each wait for memory that the others hold.
+The download of a copy has a second budget for the same reason: while it used the stream budget, the test failed in 2 of 16 runs.
 
 **Expiry runs in the proxies.** The storage servers have the keys and tags on their disks, and expire unversioned buckets. But a delete marker needs a copy of the head, which needs the encoder, and `NewerNoncurrentVersions` needs a quorum listing.
 The price is that one proxy scans a bucket. Its rate on billions of keys has not been measured.
@@ -47,4 +48,19 @@ It also keeps the ID zero from being written again after its deletion record.
 
 ## Cost
 
-COST
+`scripts/with-cluster 'bin/ecstore dev' scripts/run-versioning-benchmark` on one 32-core AMD EPYC: atlas, 20,000 keys, 1,024 clients, three runs.
+
+| Case | Thousand operations a second | CPU-µs per operation |
+|---|---|---|
+| Unversioned, versioning commits reverted | 100, 117, 115 | 195, 169, 171 |
+| Unversioned | 112, 114, 107 | 175, 174, 181 |
+| History interval | 65, 75, 72 | 321, 281, 291 |
+| Every version | 43, 48, 44 | 512, 477, 504 |
+
+The first two rows also differ by eight unrelated commits. With every version kept, 6 to 13 requests a run were unanswered, and hot keys refused some.
+A key that was written 20 times a second with an interval refused none, at a p99 of 8 to 9 ms.
+
+Two targets are missed:
+
+- **The history interval reaches 58 to 67% of the unversioned rate,** against 70%. The proxy's profile is flat. A write takes four rounds instead of two, and a tag update takes five more requests and a full commit.
+- **A restore does 3,000 to 3,200 keys a second** at its default concurrency of 256, against 10,000. The cause is not established.
