@@ -25,7 +25,25 @@ func (p *Placements) survivesLosses(lossCount int) bool {
 		return true
 	}
 	servers := p.FindServers()
-	return servers.Count() >= protocol.CommitQuorum && !p.hasFatalLosses(servers, lossCount, 0)
+	return servers.Count() >= protocol.CommitQuorum && (p.hasEnoughCopies(lossCount) || !p.hasFatalLosses(servers, lossCount, 0))
+}
+
+// hasEnoughCopies implies that no lossCount losses are fatal, and holds for the usual handoffs. A write with handoffs
+// asks after each reply, and hasFatalLosses takes microseconds to find nothing.
+func (p *Placements) hasEnoughCopies(lossCount int) bool {
+	// exceeding[count] holds the indexes with more than count copies.
+	var exceeding [protocol.ParityFragmentCount + 1]protocol.SlotSet
+	for _, indexes := range p {
+		for count := lossCount; count > 0; count-- {
+			exceeding[count] |= exceeding[count-1] & indexes
+		}
+		exceeding[0] |= indexes
+	}
+	maxLossPerServer := 0
+	for _, indexes := range p {
+		maxLossPerServer = max(maxLossPerServer, (indexes &^ exceeding[lossCount]).Count())
+	}
+	return exceeding[0].Count()-lossCount*maxLossPerServer >= protocol.DataFragmentCount
 }
 
 // hasFatalLosses reports whether servers, without some lossCount of them, add too few indexes to surviving.
