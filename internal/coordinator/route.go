@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/protocol"
@@ -50,6 +51,11 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 		if node := r.Nodes[slot]; node != nil {
 			conditions = node.checkConditions(now)
 		}
+		// Uploads on the bulk lane differ too much in size for one late reply to mark a server.
+		if purpose == PurposeWrite && lane == rpc.LaneBulk && r.Nodes[slot] != nil && r.Nodes[slot].isUsuallyLate(classBulk, now) {
+			slow.Add(slot)
+			corroborated.Add(slot)
+		}
 		if conditions == 0 {
 			continue
 		}
@@ -65,7 +71,8 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 		if conditions&slowness != 0 {
 			slow.Add(slot)
 		}
-		if conditions&(conditionSlowWrites|conditionSlowDisk) != 0 {
+		if purpose != PurposeWrite && conditions&(conditionSlowWrites|conditionSlowDisk) != 0 ||
+			purpose == PurposeWrite && conditions&conditionSlowWrites != 0 && r.Nodes[slot].isUsuallyLate(classWrite, now) {
 			corroborated.Add(slot)
 		}
 		if conditions&conditionNonVoter != 0 {
@@ -81,6 +88,13 @@ func (r *Run) Prepare(cluster *Cluster, key string, lane rpc.Lane, purpose Purpo
 	}
 	r.hasSlowSlots = route.Slow != 0
 	return route
+}
+
+// isUsuallyLate reports whether the mean latency of the server's recent replies would cause a hedge. Unlike a condition, that
+// tells a server that lags from one whose last sync was slow.
+func (n *Node) isUsuallyLate(class trafficClass, now time.Duration) bool {
+	latency := &n.latencies[class]
+	return now-time.Duration(latency.observedAt.Load()) < congestionDuration && time.Duration(latency.mean.Load()) > n.cluster.getHedgeDelay(class)
 }
 
 // Reroute implements quorum.Sender.
