@@ -46,6 +46,6 @@ func registerLimiterMetrics(registerer prometheus.Registerer, limiter *admission
 	addGauge := func(name, help string, getValue func() int64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("ecstore_proxy_operation_limit", "The limit on the running operations of floods, in reads. It falls while they delay other requests.", limiter.GetCapacity)
+	addGauge("ecstore_proxy_operation_limit", "The limit on the running writes and surges of reads, in reads. It follows the latency of the other reads.", limiter.GetCapacity)
 	addGauge("ecstore_proxy_waiting_operations", "Operations that wait for admission.", limiter.GetWaiterCount)
 }

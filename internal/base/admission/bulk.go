@@ -9,7 +9,7 @@ import (
 const (
 	// bulkFactor is the factor of the target for transfers and listings, whose bursts raise the p99 much more than the median.
 	bulkFactor = 1.25
-	// Bulk work keeps minBulkRate, minBulkShare of the viewers' rate, and the rate that serves its queue in maxBulkDelay.
+	// Bulk work keeps minBulkRate and minBulkShare of the viewers' rate. If its queue takes over maxBulkDelay, it may nearly saturate the cluster.
 	minBulkRate, minBulkShare, maxBulkDelay = 512, 0.25, 4 * time.Second
 	// maxBulkRate exceeds what any proxy can serve. Work that has not started gets at most maxBulkHeadroom times its rate.
 	maxBulkRate, maxBulkHeadroom = 1 << 22, 4
@@ -20,7 +20,7 @@ func (c *controller) computeMinBulkRate(f *flowState) float64 {
 	if c.load.viewerRate == 0 {
 		return 0
 	}
-	return max(minBulkRate, minBulkShare*c.load.viewerRate, float64(f.totals.getPending())/maxBulkDelay.Seconds())
+	return max(minBulkRate, minBulkShare*c.load.viewerRate)
 }
 
 func (c *controller) setInitialBulkRate(f *flowState) {
@@ -55,7 +55,11 @@ func (c *controller) computeBulkRate(f *flowState, minRate float64, elapsed time
 	if !f.request.HasStarted {
 		rate = min(rate, maxBulkHeadroom*max(usedRate, minRate))
 	}
-	step := c.computeStep(c.computeTarget(bulkFactor, f.servedRate), elapsed)
+	target := c.computeTarget(bulkFactor, f.servedRate)
+	if float64(f.totals.getPending()) > rate*maxBulkDelay.Seconds() {
+		target = c.getSaturatedLatency()
+	}
+	step := c.computeStep(target, elapsed)
 	switch {
 	case step >= 1:
 		return rate * step

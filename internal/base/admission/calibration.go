@@ -33,7 +33,7 @@ func (c *controller) updateCalibration(previous time.Time) {
 	}
 	hasNewViewers := state.lowestBase == 0 && c.now.Sub(state.endTime) >= calibrationInterval
 	state.lowestBase = min(cmp.Or(state.lowestBase, c.baseLatency), c.baseLatency)
-	isBaseHigh := c.baseLatency > 2*state.lowestBase+minFloodTarget
+	isBaseHigh := c.baseLatency > 2*state.lowestBase+minLowTarget
 	if (hasNewViewers || isBaseHigh && c.hasPassedMultiple(calibrationInterval, previous)) && c.hasHeavyBulkWork() {
 		state.endTime = c.now.Add(calibrationDuration)
 	}

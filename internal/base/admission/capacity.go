@@ -7,51 +7,46 @@ const (
 	MaxCapacity = 16384
 	// saturatedCapacity keeps a cluster busy with large batches. minCapacity admits one write.
 	saturatedCapacity, minCapacity = 1024, WriteCost
-	// floodFactor is the factor of the floods' target. Batches and commits cause minFloodTarget well below the capacity.
-	floodFactor, minFloodTarget = 1.5, 2 * time.Millisecond
-	// All proxies see the same latency, so equal targets would leave any division of the cluster among them stable. The target
-	// therefore falls by fairnessSlope between floods that get none of their demand and those that get all of it.
-	fairnessSlope = 0.15
+	// usualMixCapacity admits saturatedCapacity writes, of which one bucket gets two thirds of the capacity.
+	usualMixCapacity = saturatedCapacity * WriteCost * 3 / 2
+	// Beside viewers, the capacity is at most headroomFactor times its recent use, or idleCapacity. A sudden load
+	// therefore waits in the queue, and not in the cluster in front of the viewers' reads.
+	headroomFactor, idleCapacity = 4, 256
 	// Beside viewers, the capacity returns from a pause in resumeStepCount adjustments, because operations that start together delay them.
 	resumeStepCount = 12
-	// For slowStartDuration after a flood has begun, slowStartStep multiplies the capacity at each measurement far below the target.
-	slowStartStep, slowStartDuration = 1.2, 500 * time.Millisecond
 )
 
-// chooseFloodTarget holds the floods below saturation, unless no viewer gains from that or the cluster may be able to serve them.
-// That is so for their usual rate, for a demand below that of the viewers, as in a closed loop of both, and during a trial.
-func (c *controller) chooseFloodTarget() time.Duration {
-	switch {
-	case c.load.floodRate < steadyFactor*c.load.usualFloodRate || c.load.floodDemand < c.load.viewerRate:
-		return 2 * c.getSaturatedLatency()
-	case c.load.viewerRate == 0 || c.isInTrial():
-		return c.getSaturatedLatency()
-	}
-	target, servedShare := max(c.computeTarget(floodFactor, c.load.floodRate), minFloodTarget), min(c.load.floodRate/c.load.floodDemand, 1)
-	return time.Duration(float64(target) * (1 + fairnessSlope*(0.5-servedShare)))
-}
+// followsLatency reports whether holding back the limited operations can help any read.
+func (c *controller) followsLatency() bool { return c.load.hasLimitedReads || c.load.viewerRate > 0 }
 
+// adjustCapacity moves the capacity toward the one at which reads have the target latency.
 func (c *controller) adjustCapacity(elapsed time.Duration) {
-	floods, target := c.limiter.floods, c.chooseFloodTarget()
-	step := c.computeStep(target, elapsed)
-	switch {
-	case step < 1 && c.limiter.GetWaiterCount() == 0:
-		c.capacity = min(c.capacity, 2*float64(max(floods.GetUsed(), c.load.runningFloodCount)))
-	case step > 1 && floods.GetCapacity() < int64(c.capacity/slowStartStep):
-		// The latency does not show the whole capacity yet.
-		step = 1
-	case c.now.Before(c.slowStartEnd) && c.measurementTime.Equal(c.now) && c.latency < (c.baseLatency+target)/2:
-		step = slowStartStep
-	}
-	c.capacity = min(max(c.capacity*step, minCapacity), MaxCapacity)
-	switch {
-	case c.load.floodCount == 0:
+	limited, hasWaiters := c.limiter.limited, c.hasQueue()
+	used := float64(limited.GetUsed())
+	updatePeak(&c.peakUse, used, elapsed, viewerWindow)
+	switch step := c.computeStep(c.chooseTarget(), elapsed); {
+	case !c.followsLatency():
 		c.capacity = MaxCapacity
-		floods.SetCapacity(MaxCapacity)
-	case c.load.viewerRate == 0:
-		c.capacity = max(c.capacity, saturatedCapacity)
-		floods.SetCapacity(int64(c.capacity))
+	case c.latency == 0 || c.haveReadsStopped():
+	case step < 1 && !hasWaiters:
+		c.capacity = min(c.capacity, max(2*used, drainedCount)) * step
+	case step > 1 && limited.GetCapacity() < int64(0.8*c.capacity):
+		// The latency does not show the whole capacity yet.
 	default:
-		floods.SetCapacity(min(int64(c.capacity), floods.GetCapacity()+max(int64(c.capacity/resumeStepCount), minCapacity)))
+		c.capacity *= step
 	}
+	if c.load.viewerRate == 0 {
+		c.capacity = min(max(c.capacity, saturatedCapacity), MaxCapacity)
+		limited.SetCapacity(int64(c.capacity))
+		return
+	}
+	if c.isUsualMix() {
+		// It keeps its batches, and need not yield to bulk work or wait for a pause if the servers lag.
+		c.capacity = max(c.capacity, usualMixCapacity)
+	}
+	if !hasWaiters || c.isUsualMix() {
+		c.capacity = min(c.capacity, max(headroomFactor*c.peakUse, idleCapacity))
+	}
+	c.capacity = min(max(c.capacity, minCapacity), MaxCapacity)
+	limited.SetCapacity(min(int64(c.capacity), limited.GetCapacity()+max(int64(c.capacity/resumeStepCount), minCapacity)))
 }

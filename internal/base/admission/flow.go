@@ -21,9 +21,9 @@ const (
 // flowState is one flow of a Limiter.
 type flowState struct {
 	limiter *Limiter
-	// request is what each operation acquires while isFlood is set.
-	request Request
-	isFlood atomic.Bool
+	// request is what each operation acquires while isLimited is set.
+	request   Request
+	isLimited atomic.Bool
 	// sampleThreshold is the probability that an operation's latency is sampled, in units of 2^-32.
 	sampleThreshold atomic.Uint32
 	// pacer is nil unless the flow is bulk work or listings. The counters of such a flow count costs instead of operations.
@@ -38,7 +38,7 @@ type flowState struct {
 	// Rates are costs per second, except for operationRate and viewerRate, which count arrivals and the reads of viewers. arrivalRate includes refusals.
 	// peakRate is the highest recent arrivalRate. That falls to servedRate once all connections of the clients wait.
 	arrivalRate, peakRate, servedRate, usualRate, operationRate, viewerRate float64
-	// lastExcessTime is when a flood last needed its limit.
+	// lastExcessTime is when limited reads last needed their limit.
 	lastExcessTime time.Time
 }
 
@@ -58,6 +58,7 @@ func newFlowState(limiter *Limiter, id flowID) *flowState {
 		f.sampleThreshold.Store(math.MaxUint32)
 	case PriorityWrite, PriorityBackground:
 		f.request.Cost = WriteCost
+		f.isLimited.Store(true)
 	case PriorityBulk, PriorityListing:
 		f.pacer = newPacer()
 	}
@@ -66,10 +67,7 @@ func newFlowState(limiter *Limiter, id flowID) *flowState {
 
 func (f *flowState) isRead() bool { return f.request.Priority == PriorityInteractive }
 
-func (f *flowState) isWrite() bool { return !f.isRead() && f.pacer == nil }
-
-// isUnlimited reports whether the operations of f start at once.
-func (f *flowState) isUnlimited() bool { return f.pacer == nil && !f.isFlood.Load() }
+func (f *flowState) isUnlimitedRead() bool { return f.isRead() && !f.isLimited.Load() }
 
 func (f *flowState) sumCounters() (totals flowTotals) {
 	for index := range f.stripes {
@@ -104,7 +102,7 @@ func (f *flowState) updateRates(elapsed time.Duration, isHeldBack bool) {
 }
 
 func (f *flowState) isIdle() bool {
-	return f.totals.getPending() == 0 && f.arrivalRate+f.usualRate < 1 && !f.isFlood.Load()
+	return f.totals.getPending() == 0 && f.arrivalRate+f.usualRate < 1 && !(f.isRead() && f.isLimited.Load())
 }
 
 // moveAverage adds value, which has lasted for elapsed, to a moving average with the time constant window.

@@ -3,28 +3,28 @@ package admission
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
-// floodConfig absorbs a pause of a second. Its Memory spans the time that the backlog of one overload spends at other proxies.
-var floodConfig = Config{
+// limitedConfig absorbs a pause of a second. Its Memory spans the time that the backlog of one overload spends at other proxies.
+var limitedConfig = Config{
 	Policy:   Policy{Target: 10 * time.Millisecond, Interval: 750 * time.Millisecond, Memory: 4 * time.Second, MinLength: 512},
 	Capacity: MaxCapacity, Timeout: 5 * time.Second, Shares: [...]float64{PriorityWrite: 0.75, PriorityBackground: 0.5},
 }
 
-// Limiter admits the operations of a proxy, so that reads keep their usual latency. A flow, which is the requests of one
-// tenant at one priority, normally starts at once and is only counted. One that saturates the cluster becomes a flood.
-// Floods share a Semaphore, whose capacity follows the latency of reads. That moves their backlog from run queues and
-// sockets into a queue that is fair and can shed. Bulk work has no bounded duration, so its rate is limited instead.
-// journal/flood-control.md has the measurements.
+// Limiter admits the operations of a proxy, so that reads keep their usual latency. A flow is the requests of one tenant at one
+// priority. Reads normally start at once and are only counted. Writes are limited: they share a Semaphore, whose capacity follows
+// the latency of reads. That moves their backlog from run queues and sockets into a queue that is fair and can shed.
+// Bulk work has no bounded duration, so its rate is limited instead. journal/write-limit.md has the measurements.
 type Limiter struct {
 	// flows maps the key of a flowID to a *flowState.
 	flows    sync.Map
-	floods   *Semaphore
+	limited  *Semaphore
 	sampler  latencySampler
-	refusals *rate.Limiter
+	refusals *pacer
+	// refusalReserve is the credit of refusals, as a time.Duration.
+	refusalReserve atomic.Int64
 
 	// mutex guards controller, which runs while it has flows.
 	mutex      sync.Mutex
@@ -34,9 +34,10 @@ type Limiter struct {
 // NewLimiter returns a Limiter. It calls reportOverload while it sheds and protects no viewers, so that for the given
 // duration throughput matters more than latency.
 func NewLimiter(reportOverload func(time.Duration)) *Limiter {
-	l := &Limiter{floods: NewSemaphore(floodConfig), sampler: latencySampler{epoch: time.Now()}}
+	l := &Limiter{limited: NewSemaphore(limitedConfig), sampler: latencySampler{epoch: time.Now()}}
 	l.controller = controller{limiter: l, reportOverload: reportOverload, capacity: MaxCapacity}
-	l.refusals = rate.NewLimiter(minRefusalRate, minRefusalRate)
+	l.refusals = newPacer()
+	l.refusals.nextStart.Store(int64(-time.Second))
 	return l
 }
 
@@ -49,14 +50,14 @@ type Ticket struct {
 	isLimited bool
 }
 
-// Admit returns at once unless the flow of tenant and priority is a flood. It then waits, or fails as Semaphore.Acquire
+// Admit returns at once unless the flow of tenant and priority is limited. It then waits, or fails as Semaphore.Acquire
 // does. If it succeeds, the caller must call Ticket.Finish.
 func (l *Limiter) Admit(tenant Tenant, priority Priority) (Ticket, error) {
 	f, random := l.getOrCreateFlow(flowID{tenant: tenant, priority: priority}), rand.Uint64()
-	ticket := Ticket{flow: f, counters: &f.stripes[random%stripeCount], isLimited: f.isFlood.Load()}
+	ticket := Ticket{flow: f, counters: &f.stripes[random%stripeCount], isLimited: f.isLimited.Load()}
 	ticket.counters.arrived.Add(1)
 	if ticket.isLimited {
-		if err := l.floods.Acquire(f.request); err != nil {
+		if err := l.limited.Acquire(f.request); err != nil {
 			ticket.counters.refused.Add(1)
 			return Ticket{}, err
 		}
@@ -74,7 +75,7 @@ func (t Ticket) Finish() {
 		t.flow.limiter.sampler.addSample(t.startTime)
 	}
 	if t.isLimited {
-		t.flow.limiter.floods.Release(t.flow.request)
+		t.flow.limiter.limited.Release(t.flow.request)
 	}
 }
 
@@ -90,11 +91,11 @@ func (t Ticket) CountViewer() { t.counters.viewed.Add(1) }
 
 // ShouldShed reports whether Admit would return ErrShed at once. If so, the caller must refuse the operation.
 func (l *Limiter) ShouldShed(tenant Tenant, priority Priority) bool {
-	if !l.floods.ShouldShed(Request{Tenant: tenant, Priority: priority}) {
+	if !l.limited.ShouldShed(Request{Tenant: tenant, Priority: priority}) {
 		return false
 	}
 	f := l.getOrCreateFlow(flowID{tenant: tenant, priority: priority})
-	if !f.isFlood.Load() {
+	if !f.isLimited.Load() {
 		return false
 	}
 	counters := &f.stripes[rand.Uint32()%stripeCount]
@@ -121,11 +122,11 @@ func (l *Limiter) DeferCost(request Request) {
 	l.getOrCreateFlow(request.getFlowID()).deferredCost.Add(request.Cost)
 }
 
-// GetCapacity returns the limit on the cost of the floods' running operations.
-func (l *Limiter) GetCapacity() int64 { return l.floods.GetCapacity() }
+// GetCapacity returns the limit on the cost of the limited operations that run.
+func (l *Limiter) GetCapacity() int64 { return l.limited.GetCapacity() }
 
 // GetWaiterCount returns the number of operations that wait in Admit.
-func (l *Limiter) GetWaiterCount() int64 { return l.floods.GetWaiterCount() }
+func (l *Limiter) GetWaiterCount() int64 { return l.limited.GetWaiterCount() }
 
 // CountPending returns the number of operations that wait in Admit or hold a Ticket.
 func (l *Limiter) CountPending() (count int64) {

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"ecstore/internal/testutil/knownissue"
 )
 
 var floodDuration = flag.Duration("flood-duration", 5*time.Minute, "simulated duration of the first flood of TestLongFloodStaysLimited")
@@ -23,7 +21,8 @@ func TestFloodsDoNotDelayAnotherBucket(t *testing.T) {
 				for index := range testCase.floodCount {
 					loads = append(loads, c.startClosedLoop(&modelLoad{tenant: otherTenant * Tenant(1+index)}, testCase.clientCount))
 				}
-				start := measureLoad(time.Second, loads[0])
+				// Clients that repeat their refused requests can get one trial.
+				start := measureLoad(4*time.Second, loads[0])
 				assert.Zero(t, start.refusalCount)
 				results := measureLoads(5*time.Second, loads...)
 				assert.Less(t, results[0].getLatency(1), 2*(c.latency+c.serviceTime))
@@ -138,7 +137,7 @@ func TestNewLoadThatFitsIsServed(t *testing.T) {
 				assert.Zero(t, measureLoad(25*time.Second, load).refusalCount)
 				// The rate of bulk work varies by 6% between periods of 2 s.
 				result := measureLoad(10*time.Second, load)
-				assert.Greater(t, result.getRate(), 0.97*float64(testCase.rate))
+				assert.Greater(t, result.getRate(), 0.94*float64(testCase.rate))
 				assert.Less(t, result.getLatency(1), testCase.maxLatency)
 			})
 		})
@@ -269,7 +268,8 @@ func TestRefusalReserveOutlastsADropInThroughput(t *testing.T) {
 			c.now, c.load.servedRate = c.now.Add(adjustmentInterval), currentRate
 			c.adjustRefusals(adjustmentInterval)
 		}
-		require.InEpsilon(t, (minRefusalRate+refusalsPerCost*servedRate)*refusalReserve.Seconds(), limiter.refusals.Burst(), 0.1)
+		require.InEpsilon(t, minRefusalRate+refusalsPerCost*servedRate, limiter.refusals.rate.Load(), 0.1)
+		require.EqualValues(t, refusalReserve, limiter.refusalReserve.Load())
 	}
 }
 
@@ -365,12 +365,25 @@ func TestBurstThatFitsIsNotDelayed(t *testing.T) {
 	}
 }
 
-// Both loads together take 90% of the capacity. The new one asks for more than maxDemandFactor times its limit, so it gets no trial.
-func TestKnownIssueNewLoadNearTheCapacityIsRefused(t *testing.T) {
+// With the viewers, the reads take 90% of the capacity and the writes 85%. Either raises the latency tenfold.
+func TestNewLoadNearTheCapacityIsNotRefused(t *testing.T) {
 	t.Parallel()
-	runModel(t, newGradualModel(), func(t *testing.T, c *modelCluster) {
-		c.startViewers(mainTenant, 500)
-		result := measureLoad(10*time.Second, c.startOpenLoop(&modelLoad{tenant: otherTenant}, 4000))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, result.refusalCount) })
-	})
+	for _, proxyCount := range []int{1, 3} {
+		for name, testCase := range map[string]struct {
+			priority Priority
+			rate     int
+		}{"reads": {PriorityInteractive, 4000}, "writes": {PriorityWrite, 750}} {
+			t.Run(fmt.Sprintf("%s/proxy_count=%d", name, proxyCount), func(t *testing.T) {
+				cluster := newGradualModel()
+				cluster.proxyCount = proxyCount
+				runModel(t, cluster, func(t *testing.T, c *modelCluster) {
+					viewers := c.startViewers(mainTenant, 500)
+					load := c.startOpenLoop(&modelLoad{tenant: otherTenant, priority: testCase.priority}, testCase.rate)
+					results := measureLoads(15*time.Second, viewers, load)
+					assert.Zero(t, results[0].refusalCount+results[1].refusalCount)
+					assert.Less(t, measureLoad(3*time.Second, load).getLatency(1), 2*modelCommitDelay)
+				})
+			})
+		}
+	}
 }

@@ -41,16 +41,24 @@ func (p *pacer) waitForAdmission(cost int64, client Client) error {
 	return ErrExpired
 }
 
-// tryStart charges cost and returns 0, or returns the time until a request may start.
-func (p *pacer) tryStart(cost int64) time.Duration {
+// schedule returns the delay after which a request may start. It charges cost, unless that delay exceeds maxDelay.
+// Up to credit of unused time counts.
+func (p *pacer) schedule(cost int64, credit, maxDelay time.Duration) (delay time.Duration, isScheduled bool) {
 	for rate := p.rate.Load(); rate > 0; {
 		next, now := p.nextStart.Load(), int64(time.Since(p.epoch))
-		if next > now {
-			return time.Duration(next - now)
+		delay = time.Duration(max(next-now, 0))
+		if delay > maxDelay {
+			return delay, false
 		}
-		if p.nextStart.CompareAndSwap(next, max(next, now-int64(maxPacingCredit))+cost*int64(time.Second)/rate) {
+		if p.nextStart.CompareAndSwap(next, max(next, now-int64(credit))+cost*int64(time.Second)/rate) {
 			break
 		}
 	}
-	return 0
+	return delay, true
+}
+
+// tryStart charges cost and returns 0, or returns the time until a request may start.
+func (p *pacer) tryStart(cost int64) time.Duration {
+	delay, _ := p.schedule(cost, maxPacingCredit, 0)
+	return delay
 }

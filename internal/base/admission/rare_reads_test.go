@@ -49,7 +49,7 @@ func TestFloodOfWritesThatPrecedesEveryReadIsLimited(t *testing.T) {
 		viewers := c.startViewers(mainTenant, 1000)
 		results := measureLoads(4*time.Second, viewers, writers)
 		assert.Zero(t, results[0].refusalCount)
-		assert.Less(t, results[0].getLatency(0.5), 5*c.latency+2*saturationMargin)
+		assert.Less(t, results[0].getLatency(0.5), 2*(2*c.latency+saturationMargin+highTargetMargin))
 		assert.Greater(t, results[1].getRate(), 0.8*3800)
 	})
 }

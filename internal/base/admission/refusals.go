@@ -3,8 +3,6 @@ package admission
 import (
 	"math/rand/v2"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,37 +14,44 @@ const (
 
 // PaceRefusal returns when a client may be told of a refusal. Clients that retry at once could otherwise occupy every processor.
 func (l *Limiter) PaceRefusal() {
-	now := time.Now()
-	reservation := l.refusals.ReserveN(now, 1)
-	delay := reservation.DelayFrom(now)
-	if delay > maxRefusalDelay {
-		reservation.CancelAt(now)
+	delay, isScheduled := l.refusals.schedule(1, time.Duration(l.refusalReserve.Load()), maxRefusalDelay)
+	if !isScheduled {
 		// With equal delays, requests that arrived together would keep returning together.
 		delay = maxRefusalDelay + rand.N(maxRefusalDelay)
 	}
 	time.Sleep(delay)
 }
 
-func (c *controller) isShedding() bool { return c.now.Sub(c.lastRefusalTime) < floodConfig.Memory }
+func (c *controller) isRefusing() bool { return c.now.Sub(c.lastRefusalTime) <= rateWindow }
+
+func (c *controller) isShedding() bool { return c.now.Sub(c.lastRefusalTime) < limitedConfig.Memory }
 
 func (c *controller) adjustRefusals(elapsed time.Duration) {
-	// The rate has to outlast the drop in throughput that a burst causes.
-	updatePeak(&c.refusalRate, minRefusalRate+refusalsPerCost*c.load.servedRate, elapsed, refusalReserve)
-	reserve := refusalReserve
-	if c.load.floodChange.refused > 0 {
+	if c.load.limitedChange.refused > 0 {
 		c.lastRefusalTime = c.now
 		if c.load.viewerRate == 0 {
 			c.reportOverload(rateWindow)
 		}
 	}
+	// The rate has to outlast the drop in throughput that a burst causes.
+	servedRate, reserve, window := c.load.servedRate, refusalReserve, refusalReserve
 	if c.load.viewerRate > 0 && c.isShedding() {
-		// Spending the reserve would take the viewers' processors.
-		reserve = adjustmentInterval
+		// Refusals take the viewers' processors, so their rate falls with that of the limited operations.
+		servedRate, reserve, window = c.load.limitedRate, adjustmentInterval, viewerWindow
 	}
-	c.limiter.refusals.SetLimitAt(c.now, rate.Limit(c.refusalRate))
-	c.limiter.refusals.SetBurstAt(c.now, int(c.refusalRate*reserve.Seconds()))
-	// Refusals begin only once a pause has shown that the load is the cause, and never for saturatedCapacity clients.
-	if c.load.floodCount > 0 && !c.isShedding() && (c.pause.hasNewFloods || c.load.runningFloodCount+c.limiter.GetWaiterCount() <= saturatedCapacity) {
-		c.limiter.floods.postponeShedding(c.now.Add(2 * rateWindow))
+	updatePeak(&c.refusalRate, minRefusalRate+refusalsPerCost*servedRate, elapsed, window)
+	c.limiter.refusals.rate.Store(int64(c.refusalRate))
+	c.limiter.refusalReserve.Store(int64(reserve))
+	// Refusals begin only once the load is known to be the cause and not to fit, and never for saturatedCapacity clients.
+	isUndecided := c.pause.isActive() && c.isSaturated() || c.trial.isActive || c.isStarved()
+	if c.hasBacklog() && (isUndecided || c.load.limitedPendingCount <= saturatedCapacity) {
+		c.postponeRefusals((excessPeriodCount + 1) * rateWindow)
+	}
+}
+
+// postponeRefusals keeps refusals from beginning within delay. It does not end them.
+func (c *controller) postponeRefusals(delay time.Duration) {
+	if !c.isShedding() {
+		c.limiter.limited.postponeShedding(c.now.Add(delay))
 	}
 }

@@ -2,55 +2,98 @@ package admission
 
 import "time"
 
-// The limit that protects viewers is below the capacity of the cluster, so it would refuse a load just below that capacity for good.
-// Floods whose demand is not far above the limit therefore get a trial with a higher target. They end if their queue empties in it.
+// A load that the low target holds back gets a trial at the high target, unless it is too large to fit. The trial lasts while
+// its backlog shrinks or is small, and until the load has become usual.
 
 const (
-	// The demand has to exceed the served rate by minExcessRatio, in each of excessPeriodCount periods. Clients that each wait
-	// for their reply have no excess. It must stay below maxDemandFactor times the served rate.
-	minExcessRatio, maxDemandFactor = 0.03, 1.75
-	excessPeriodCount               = 3
-	trialDuration, minTrialInterval = 2 * time.Second, 30 * time.Second
+	// Trials end at the multiples of trialInterval on the wall clock, because a proxy with the high target starves one with the low target.
+	trialInterval = time.Second
+	// In each of them, the backlog has to fall to shrinkRatio of what it was. A failed trial is repeated once the demand has done so, or after trialBackoff.
+	shrinkRatio, trialBackoff = 0.85, time.Minute
+	// The queue is long from longQueueLength operations, or if it takes longQueueDelay to serve.
+	longQueueLength, longQueueDelay = 256, 250 * time.Millisecond
+	// In each of excessPeriodCount periods of a rateWindow, the arrivals have to exceed the served operations by minExcessFactor.
+	// Clients that each wait for their reply have no excess.
+	minExcessFactor, excessPeriodCount = 1.02, 3
+	// capacityTolerance covers the error of the estimate in mayDemandFit.
+	capacityTolerance = 1.1
+	// starvedShare is below the share of its demand that a flood gets, since refusals are paced.
+	starvedShare = 1.0 / 8
 )
 
 type trial struct {
-	startTime, endTime time.Time
-	// periodStart is zero until the first period. counts covers the current one, and excessCount consecutive ones with an excess.
-	periodStart time.Time
-	counts      flowTotals
+	isActive bool
+	// backlog is the number of limited operations that has to shrink. It follows their peak until settleTime.
+	backlog    int64
+	settleTime time.Time
+	// failureTime is zero unless the last trial has failed, at failedDemand.
+	failureTime  time.Time
+	failedDemand float64
+	// period counts the limited operations of the current period, and excessCount the consecutive earlier ones with an excess.
+	period      flowTotals
 	excessCount int
+	// starvationStart is the last time at which isStarved was false.
+	starvationStart time.Time
 }
 
-func (c *controller) isInTrial() bool { return c.now.Before(c.trial.endTime) }
-
-func (c *controller) startTrial() {
-	c.trial.startTime, c.trial.endTime = c.now, c.now.Add(trialDuration+4*c.latency)
-	if !c.isShedding() {
-		c.limiter.floods.postponeShedding(c.trial.endTime)
-	}
+// mayDemandFit reports whether the cluster may be able to serve all limited operations. In a queue with random arrivals, the
+// utilization is 1 - base/latency. Many servers in parallel reach that latency only at a higher one, so this overestimates the capacity.
+func (c *controller) mayDemandFit() bool {
+	utilization := 1 - float64(c.baseLatency)/float64(c.getLowTarget())
+	return c.load.limitedDemand*utilization <= capacityTolerance*c.load.limitedRate
 }
 
-func (c *controller) updateTrial() {
+// hasLongQueue also holds while refusals keep the queue short.
+func (c *controller) hasLongQueue() bool {
+	return c.isRefusing() || float64(c.load.waiterCount) >= min(max(c.load.limitedRate*longQueueDelay.Seconds(), drainedCount), longQueueLength)
+}
+
+// isStarved reports whether operations wait although the capacity is so low that they cannot cause the latency.
+func (c *controller) isStarved() bool {
+	return c.hasLongQueue() && c.capacity <= drainedCount*WriteCost && c.load.limitedRate < starvedShare*c.load.limitedDemand
+}
+
+// updateTrial takes the time of the previous adjustment.
+func (c *controller) updateTrial(previous time.Time) {
 	t, load := &c.trial, &c.load
-	if load.floodCount == 0 {
-		*t = trial{periodStart: c.now}
+	if t.isActive || !c.isStarved() {
+		t.starvationStart = c.now
+	}
+	if t.isActive {
+		c.continueTrial(previous)
 		return
 	}
-	t.counts.arrived += load.floodChange.arrived
-	t.counts.served += load.floodChange.served
-	if c.now.Sub(t.periodStart) < rateWindow {
-		return
+	t.period.arrived += load.limitedChange.arrived
+	t.period.served += load.limitedChange.served
+	if c.hasPassedMultiple(rateWindow, previous) {
+		t.excessCount++
+		if !c.hasLongQueue() || float64(t.period.arrived) <= minExcessFactor*float64(t.period.served) {
+			t.excessCount = 0
+		}
+		t.period = flowTotals{}
 	}
-	t.excessCount++
-	// A short queue also grows when the clients of a closed loop move between proxies.
-	if float64(t.counts.arrived) <= (1+minExcessRatio)*float64(t.counts.served) || c.limiter.GetWaiterCount() < int64(floodConfig.MinLength/2) && !c.isShedding() {
-		t.excessCount = 0
+	mayRepeat := c.now.Sub(t.failureTime) >= trialBackoff || load.limitedDemand < shrinkRatio*t.failedDemand
+	// A starvation that has outlasted a pause, and any trial that fails, is due to the successful trial of another proxy.
+	if t.excessCount >= excessPeriodCount && mayRepeat && c.mayDemandFit() || c.now.Sub(t.starvationStart) > pauseInterval {
+		t.isActive, t.excessCount, t.failureTime = load.viewerRate > 0, 0, time.Time{}
+		t.restartInterval(c.now)
 	}
-	t.periodStart, t.counts = c.now, flowTotals{}
+}
+
+// restartInterval allows for a backlog that grows until the capacity has reached the high target.
+func (t *trial) restartInterval(now time.Time) {
+	t.backlog, t.settleTime = 0, now.Add(trialInterval/2)
+}
+
+func (c *controller) continueTrial(previous time.Time) {
+	t, pendingCount := &c.trial, c.load.limitedPendingCount
 	switch {
-	case c.isInTrial() && c.limiter.GetWaiterCount() == 0:
-		t.endTime = t.endTime.Add(rateWindow)
-	case t.excessCount >= excessPeriodCount && load.floodDemand < maxDemandFactor*load.floodRate && c.now.Sub(t.startTime) >= minTrialInterval:
-		c.startTrial()
+	case c.now.Before(t.settleTime):
+		t.backlog = max(t.backlog, pendingCount)
+	case !c.hasPassedMultiple(trialInterval, previous) || c.now.Sub(t.settleTime) < trialInterval/2:
+	case c.isRefusing() || c.hasBacklog() && pendingCount > max(int64(shrinkRatio*float64(t.backlog)), saturatedCapacity/2):
+		t.isActive, t.failureTime, t.failedDemand = false, c.now, c.load.limitedDemand
+	default:
+		t.isActive, t.backlog = c.load.viewerRate > 0 && (c.hasBacklog() || !c.isUsualRate() && !c.isUsualMix()), pendingCount
 	}
 }

@@ -26,11 +26,14 @@ func TestFloodOfWritesAtMostDoublesTheLatencyOfViewers(t *testing.T) {
 				writers := c.startOpenLoop(newWriters(), testCase.factor*remainingWriteRate)
 				start := measureLoad(time.Second, viewers)
 				assert.Zero(t, start.refusalCount)
-				assert.Less(t, start.getLatency(1), 150*time.Millisecond)
+				// The smaller floods may fit for all that the first latencies show, so they get a trial at the high target.
+				assert.Less(t, start.getLatency(1), 80*time.Millisecond)
+
+				assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(1), 80*time.Millisecond)
 
 				results := measureLoads(7*time.Second, viewers, writers)
 				assert.Zero(t, results[0].refusalCount)
-				assert.Less(t, results[0].getLatency(0.99), 2*usual.getLatency(0.99))
+				assert.Less(t, results[0].getLatency(0.99), 2*usual.getLatency(0.99)+c.latency/4)
 				assert.Greater(t, results[1].getRate(), 0.8*remainingWriteRate)
 				assert.Positive(t, results[1].refusalCount)
 			})
@@ -120,7 +123,8 @@ func TestWritersRegainTheirRateWhenServersStartToLagDuringAFlood(t *testing.T) {
 			assert.Greater(t, measureLoad(2*time.Second, writers).getRate(), 0.8*3000, "lag=%s", lag)
 			c.lag.Store(0)
 			time.Sleep(4 * time.Second)
-			assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(0.5), 2*(c.latency+c.serviceTime), "lag=%s", lag)
+			// A trial can take 2 s of this.
+			assert.Less(t, measureLoad(8*time.Second, viewers).getLatency(0.5), 2*(c.latency+c.serviceTime), "lag=%s", lag)
 		})
 	}
 }
