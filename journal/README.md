@@ -106,6 +106,8 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [One rule for floods, uploads and listings](isolation.md): how one bucket is kept from slowing down the others.
 - [A limit on writes beside viewers](rerender.md): how viewers get their tiles during a re-render of their bucket.
 - [One limit on floods, set by the viewers' latency](flood-control.md): the rule that replaced those three.
+- [Writes are always limited](write-limit.md): why no write is classified as a flood, and which load gets a trial.
+- [Three lagging servers at half of the capacity](lagging-servers.md): where reads wait, and which servers a write avoids.
 - [Server queues and the hedge budget](hedge-budget.md): why hedges kept a cluster overloaded after a burst.
 - [Reads on a network with jitter](jitter.md): when spare votes lower the latency.
 - [Slow clients](slow-clients.md): how stalled transfers are kept from holding the buffers.

@@ -1,5 +1,7 @@
 # One limit on floods, set by the viewers' latency
 
+The classification of floods and the rule for trials have been replaced: see [write-limit.md](write-limit.md).
+
 ## Problem
 
 With [a separate queue for writes](rerender.md), a re-render refused no viewer, but raised their p99 from about 3 ms to between 38 and 627. The [isolator](isolation.md) could not limit the busiest bucket, and a

@@ -1,0 +1,51 @@
+# Writes are always limited
+
+## Problem
+
+[The limit on floods](flood-control.md) applied only to a flow that had been classified as a flood, after the cluster had saturated. Three faults followed:
+
+- A new load that brought the cluster to 90% of its capacity was half refused. It got a trial only if it asked for less than 1.75 times its limit.
+- Thousands of writes had started before the classification. With the cluster and the generator on 4 cores, the pause then took their backlog for a lag, lifted the limit, and viewers had a p99 of 0.8 s.
+- On a host that withheld a third of the processor time, viewers were refused and timed out for 3 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One fair window for all operations, without any classification | Reads would take its mutex, and wait for it during a lag. Not built |
+| Admit a write that has waited long enough, whatever the reads' latency | A flood then saturates the cluster, as before any limit. Not built |
+| The scheduling delay or the utilization as the only signal | It needs no base, but sees neither disks nor links, and the utilization is about 75% both at saturation and at two thirds of it. Not built |
+| One target, at which 90% fits | Viewers would have a median of 10 ms or more throughout a flood. Not built |
+| A target that rises with the length of the queue | A load that fits keeps a queue for good, and so would the viewers of a new proxy. Not built |
+| No trial: the high target whenever the demand may fit | Built. A proxy with a larger share concludes that its demand fits, takes the high target and starves the others. In the model, viewers then had 0.7 s |
+| **Writes always share the limit; a trial for any demand that may fit** (chosen) | Below |
+
+The goal was one mechanism with few constants, and **that is missed.** The classification of writes, their release and the slow start are gone, but the pause, the trial and the surges of reads remain, and the package is 130 lines longer.
+Each answers a question that one proxy cannot read from a latency: whether the load causes it, whether the load would fit, and which reads are the usual ones.
+
+## The changes
+
+| Change | Why, and its effect by itself |
+|---|---|
+| Writes always take the semaphore, whose capacity stays within four times its recent use | In the model, the worst read in the first second of a flood fell from between 47 and 127 ms to between 20 and 65 |
+| The demand may fit if it is below the served rate divided by 1 - base/latency, which is the utilization of an M/M/1 queue | It replaces the factor 1.75. The model at 90% has no refusal, instead of half. On real processes, an earlier run had 21,800 writes/s at the low target, for which this predicts 31,000, and saturation gave 34,000 |
+| A pause is no evidence of a lag while the controller's own timer is late | A trace on 4 cores showed it up to 97 ms late, and a base of 85 ms instead of 0.3 |
+| Without a finished read, the latency follows from the pending reads by Little's law | The same trace had a latency of 0.2 ms for 0.7 s in which no read ended, and the capacity grew from 383 to 15,792 |
+| After a lag, the capacity is what the demand needs instead of the maximum, and the base is the lowest latency of the pause | One proxy's burst after its pause was a lag to the next, and the bases rose to 578 ms within a second |
+| Refusals use the lock-free pacer, and beside viewers follow the rate of the writes | The trace had 8,600 refusals a second at a limit of about 4,000. The suspected cause is that `rate.Limiter` counts time twice when callers arrive with an older `now` |
+| Bulk work with a queue of 4 s gets the target of saturation, instead of the rate that serves that queue | That rate had no bound, so an open loop of downloads saturated the cluster after 4 s |
+
+## What failed
+
+| Fault | Change |
+|---|---|
+| A pause stopped a closed loop of the usual mix for a second, because all its clients ended up waiting and no read could be measured | The usual mix is not paused, and a pause ends when the reads do |
+| The usual mix was first "fewer writes than reads". 35,000 PUTs beside 50,000 GETs then had the high target for good, and a GET median of 36 ms | The ratio is one half |
+| **Wrong guess: a cluster that is full of writes delays its reads.** With all 4,096 connections in flight, reads took 8 to 10 ms, below the high target, so a trial never ended | A trial counts the writes in the cluster as its backlog too |
+| A trial ended when its queue had not shrunk for eight quarter seconds. Each periodic pause reset that count | The backlog has to fall by 15% each second, which cannot go on for ever |
+| A starved proxy joined the trial of another at once. Their trials then ended in turn, and restarted each other | It joins after 2 s, which no failing trial outlasts |
+| A high target of six times the base turned one wrong base into a far higher one at the next proxy | It is twice the base plus 20 ms |
+
+## Measurements
+
+MEASUREMENTS
