@@ -13,7 +13,8 @@ type loadSummary struct {
 	readRate         float64
 	pendingReadCount int64
 	// viewerRate covers the unlimited reads, or is 0 if they have fewer than minViewerRate viewers. steadyViewerRate omits surges.
-	viewerRate, steadyViewerRate float64
+	// viewerDemand is the sum of their peakRate.
+	viewerRate, steadyViewerRate, viewerDemand float64
 	// limitedRate, usualLimitedRate and limitedDemand are the sums of servedRate, usualRate and peakRate over the limited flows.
 	limitedRate, usualLimitedRate, limitedDemand float64
 	// limitedCountRate is limitedDemand with a write counted as a read.
@@ -54,7 +55,8 @@ func (c *controller) summarizeFlows(elapsed time.Duration) {
 			load.limitedChange.refused += f.change.refused
 		} else if f.isRead() && f.viewerRate >= 1 {
 			viewerCountRate += f.viewerRate
-			load.viewerRate += f.peakRate
+			load.viewerRate += max(f.servedRate, f.usualRate)
+			load.viewerDemand += f.peakRate
 			if !f.isSurging() {
 				load.steadyViewerRate += max(f.arrivalRate, f.usualRate)
 			}
@@ -64,7 +66,7 @@ func (c *controller) summarizeFlows(elapsed time.Duration) {
 		load.steadyViewerRate = 0
 	}
 	if viewerCountRate < minViewerRate {
-		load.viewerRate, load.steadyViewerRate = 0, 0
+		load.viewerRate, load.steadyViewerRate, load.viewerDemand = 0, 0, 0
 	}
 	c.load = load
 	c.flows = slices.DeleteFunc(c.flows, func(f *flowState) bool {

@@ -41,7 +41,7 @@ func (c *controller) hasQueue() bool {
 
 // hasBacklog reports whether limited operations queue, here or possibly in the cluster.
 func (c *controller) hasBacklog() bool {
-	return c.hasQueue() || c.load.limitedPendingCount > saturatedCapacity/2 || c.load.hasLimitedReads && c.isSaturated()
+	return c.hasQueue() || c.load.limitedPendingCount > smallBacklog || c.load.hasLimitedReads && c.isSaturated()
 }
 
 // isPeriodicPauseDue reports whether the time of a periodic pause has come since previous.

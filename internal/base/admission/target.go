@@ -30,7 +30,7 @@ func (c *controller) getLowTarget() time.Duration {
 // isUsualMix reports whether few limited operations arrive for each read of a viewer. The same clients may then send both,
 // and each wait for its reply, so that holding back writes would stop reads too.
 func (c *controller) isUsualMix() bool {
-	return c.load.limitedCountRate < usualMixRatio*c.load.viewerRate
+	return c.load.limitedCountRate < usualMixRatio*c.load.viewerDemand
 }
 
 // isUsualRate lets a load recover from a burst, although its retries make it look like one that cannot fit.

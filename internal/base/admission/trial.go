@@ -15,6 +15,8 @@ const (
 	// In each of excessPeriodCount periods of a rateWindow, the arrivals have to exceed the served operations by minExcessFactor.
 	// Clients that each wait for their reply have no excess.
 	minExcessFactor, excessPeriodCount = 1.02, 3
+	// A cluster that serves its load has at most smallBacklog limited operations of a proxy.
+	smallBacklog = saturatedCapacity / 2
 	// capacityTolerance covers the error of the estimate in mayDemandFit.
 	capacityTolerance = 1.1
 	// starvedShare is below the share of its demand that a flood gets, since refusals are paced.
@@ -91,7 +93,8 @@ func (c *controller) continueTrial(previous time.Time) {
 	case c.now.Before(t.settleTime):
 		t.backlog = max(t.backlog, pendingCount)
 	case !c.hasPassedMultiple(trialInterval, previous) || c.now.Sub(t.settleTime) < trialInterval/2:
-	case c.isRefusing() || c.hasBacklog() && pendingCount > max(int64(shrinkRatio*float64(t.backlog)), saturatedCapacity/2):
+	case c.isRefusing() || t.backlog > smallBacklog && pendingCount > max(int64(shrinkRatio*float64(t.backlog)), smallBacklog):
+		// A backlog that is new may be due to a stall, so it gets one interval to shrink.
 		t.isActive, t.failureTime, t.failedDemand = false, c.now, c.load.limitedDemand
 	default:
 		t.isActive, t.backlog = c.load.viewerRate > 0 && (c.hasBacklog() || !c.isUsualRate() && !c.isUsualMix()), pendingCount
