@@ -43,9 +43,6 @@ Each answers a question that one proxy cannot read from a latency: whether the l
 | The usual mix was first "fewer writes than reads". 35,000 PUTs beside 50,000 GETs then had the high target for good, and a GET median of 36 ms | The ratio is one half |
 | **Wrong guess: a cluster that is full of writes delays its reads.** With all 4,096 connections in flight, reads took 8 to 10 ms, below the high target, so a trial never ended | A trial counts the writes in the cluster as its backlog too |
 | A trial ended when its queue had not shrunk for eight quarter seconds. Each periodic pause reset that count | The backlog has to fall by 15% each second, which cannot go on for ever |
+| On real processes, a stall of 30 ms at the end of a second ended the trial of a load that fitted | A new backlog gets one second to shrink |
 | A starved proxy joined the trial of another at once. Their trials then ended in turn, and restarted each other | It joins after 2 s, which no failing trial outlasts |
 | A high target of six times the base turned one wrong base into a far higher one at the next proxy | It is twice the base plus 20 ms |
-
-## Measurements
-
-MEASUREMENTS
