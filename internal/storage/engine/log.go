@@ -75,7 +75,7 @@ func (s *Store) writeToSegment(w *logWriter, group []byte) error {
 	data := append(group, make([]byte, s.getExtensionBytes(w, len(group)))...)
 	w.buffer = data[:len(group)]
 	t := w.active.tier
-	t.growSegment(w.active, int64(w.offset)+int64(len(data)))
+	t.growSegment(w.getTask(), w.active, int64(w.offset)+int64(len(data)))
 	call := t.monitor.BeginCall()
 	err := w.writeAndSync(data)
 	t.monitor.EndCall(call)

@@ -111,3 +111,34 @@ func TestFailedGroupOnTheSyncThreadIsNeitherAcknowledgedNorReplayed(t *testing.T
 		})
 	}
 }
+
+// A segment that grows makes a flash tier delete free files, and wait for a deletion or a measurement in progress.
+func TestStalledFlashDelaysNoOtherStoreOfItsLoop(t *testing.T) {
+	var isStalled atomic.Bool
+	entered, release := make(chan struct{}), make(chan struct{})
+	enter := sync.OnceFunc(func() { close(entered) })
+	options := newFlashOptions(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isStalled.Load() && operation.Kind == errorfs.OpRemove {
+			enter()
+			<-release
+		}
+		return nil
+	})))
+	options.FlashQuotaBytes = testQuotaBytes
+	stalled := openStoppedStore(t, options)
+	stalled.background.Go(stalled.committer.run)
+	require.NoError(t, stalled.Apply("first", testPartition, newCommit(1), nil))
+	file, err := stalled.fs.Create(stalled.primary.getPath(1), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	stalled.mutex.Lock()
+	stalled.primary.free = []freeFile{{id: 1, fileBytes: testQuotaBytes}}
+	stalled.mutex.Unlock()
+	isStalled.Store(true)
+	waiter := NewWaiter()
+	require.NoError(t, stalled.Submit("key", testPartition, newLand(1, 0), &protocol.Upload{Data: make([]byte, smallFragmentBytes)}, waiter))
+	<-entered
+	writeVersion(t, openStore(t, newManualOptions(vfs.NewMem())), "key", 1, 100)
+	close(release)
+	require.NoError(t, waiter.Wait(nil))
+}

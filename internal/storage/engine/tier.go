@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/eventloop"
 	"ecstore/internal/storage/engine/diskio"
 )
 
@@ -142,8 +143,8 @@ func (t *tier) finishReuse(file freeFile) {
 }
 
 // growSegment precedes a write to the active segment g that ends at the offset end. The free files count as spare space, so
-// a flash tier deletes them first if the write would otherwise exceed its quota.
-func (t *tier) growSegment(g *segment, end int64) {
+// a flash tier deletes them first if the write would otherwise exceed its quota. task is that of the writer, or nil.
+func (t *tier) growSegment(task *eventloop.Task, g *segment, end int64) {
 	// Only the writer changes fileBytes of an active segment.
 	if end <= g.fileBytes {
 		return
@@ -151,15 +152,25 @@ func (t *tier) growSegment(g *segment, end int64) {
 	t.store.mutex.Lock()
 	t.fileBytes, g.fileBytes = t.fileBytes+end-g.fileBytes, end
 	t.store.mutex.Unlock()
-	for t.isFlash() && t.exceedsQuota() && t.deleteOldestFreeFile(math.MaxInt64) {
+	// The mutex of the account is held during I/O, for which a task must not wait on its loop.
+	if t.isFlash() && (!t.capacity.mutex.TryLock() || t.checkQuotaAndUnlock()) {
+		task.RunBlocking(t.enforceQuota)
 	}
 }
 
-// exceedsQuota reports whether the files of the flash tier leave too little of its quota for the checkpoints and the index.
-func (t *tier) exceedsQuota() bool {
+func (t *tier) enforceQuota() {
+	for {
+		t.capacity.mutex.Lock()
+		if !t.checkQuotaAndUnlock() || !t.deleteOldestFreeFile(math.MaxInt64) {
+			return
+		}
+	}
+}
+
+// checkQuotaAndUnlock reports whether the files of the flash tier leave too little of its quota for the checkpoints and the index.
+// It requires capacityAccount.mutex, which excludes a deletion whose file has already left t.free.
+func (t *tier) checkQuotaAndUnlock() (isExceeded bool) {
 	s, a := t.store, t.capacity
-	// The mutex of the account waits for a deletion, whose file has already left t.free.
-	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
