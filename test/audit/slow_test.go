@@ -30,12 +30,14 @@ func limitSocketBuffers(_, _ string, socket syscall.RawConn) (err error) {
 	return err
 }
 
-// countSpoolFiles counts the unlinked files that the named process has open.
+// countSpoolFiles counts the unlinked files of its data directory that the named process has open.
 func (c *cluster) countSpoolFiles(name string) (count int) {
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", fsutil.FindLockHolder(c.GetProcess(name).DataDirectory)))
+	directory, err := filepath.EvalSymlinks(c.GetProcess(name).DataDirectory)
+	require.NoError(c.t, err)
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", fsutil.FindLockHolder(directory)))
 	require.NoError(c.t, err)
 	for _, path := range paths {
-		if target, _ := os.Readlink(path); strings.HasSuffix(target, "(deleted)") {
+		if target, _ := os.Readlink(path); strings.HasPrefix(target, directory) && strings.HasSuffix(target, "(deleted)") {
 			count++
 		}
 	}
