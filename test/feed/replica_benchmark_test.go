@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/testutil/testport"
@@ -43,7 +45,7 @@ type replicationBenchmark struct {
 
 func (b *replicationBenchmark) startLoad(flags ...string) *exec.Cmd {
 	command := exec.CommandContext(b.Context(), devclustertest.BuildBinary(b), append([]string{
-		"bench", "--cluster", b.source.Directory, "--bucket", "tiles", "--keys", strconv.Itoa(*replicationKeyCount), "--mix", "put=12,tag=20",
+		"bench", "--cluster", b.source.Directory, "--mix", "put=12,tag=20",
 		"--warmup", "0s", "--allow-refusals", "--skip-final-read", "--skip-check", "--save-history", b.historyPath,
 	}, flags...)...)
 	command.Stdout, command.Stderr = new(strings.Builder), os.Stderr
@@ -101,12 +103,12 @@ func (b *replicationBenchmark) measurePhase(name string, isFinished func(replica
 
 // BenchmarkReplication prints the duration of a first copy, and the lag under the changes of the workload "tiles". Run it with -benchtime 1x.
 func BenchmarkReplication(benchmark *testing.B) {
-	options := devclustertest.Options{Arguments: []string{"--proxies", "4"}}
+	var options devclustertest.Options
 	b := &replicationBenchmark{
 		B: benchmark, source: devclustertest.Start(benchmark, options), destination: devclustertest.Start(benchmark, options),
 		historyPath: filepath.Join(benchmark.TempDir(), "history"), processIDs: map[string][]int{"relay": {os.Getpid()}},
 	}
-	require.NoError(b, b.startLoad("--duration", "0s").Wait())
+	require.NoError(b, b.startLoad("--duration", "0s", "--bucket", "tiles", "--keys", strconv.Itoa(*replicationKeyCount)).Wait())
 	_, err := b.destination.NewS3Client(0).CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: new("tiles")})
 	require.NoError(b, err)
 	destinationEndpoints, adminAddress := b.destination.Endpoints, fmt.Sprint("127.0.0.1:", testport.Reserve(b, 1))
@@ -137,7 +139,7 @@ func BenchmarkReplication(benchmark *testing.B) {
 	for rate := range strings.SplitSeq(*replicationRates, ",") {
 		load, endTime := b.startLoad("--rate", rate, "--duration", replicationDuration.String(), "--resume-history", b.historyPath), make(chan time.Time, 1)
 		go func() {
-			load.Wait() // Refusals and a missed rate are in its output.
+			assert.NoError(b, load.Wait(), "%s", load.Stdout)
 			endTime <- time.Now()
 		}()
 		var loadEnd time.Time
@@ -147,6 +149,6 @@ func BenchmarkReplication(benchmark *testing.B) {
 			}
 			return !loadEnd.IsZero() && status.Lag < time.Since(loadEnd)
 		})
-		b.Log(load.Stdout)
+		fmt.Printf("  %s\n", regexp.MustCompile(`Throughput: .*`).FindString(fmt.Sprint(load.Stdout)))
 	}
 }
