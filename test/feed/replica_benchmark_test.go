@@ -2,6 +2,7 @@ package feed
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,7 +29,7 @@ import (
 
 var (
 	replicationKeyCount    = flag.Int("replication.keys", 50_000, "number of tiles of BenchmarkReplication")
-	replicationRates       = flag.String("replication.rates", "16000,32000", "its changes per second, of which 3 in 8 are overwrites and the others tag updates")
+	replicationRates       = flag.String("replication.rates", "8000,16000", "its changes per second, of which 3 in 8 are overwrites and the others tag updates")
 	replicationDuration    = flag.Duration("replication.duration", 8*time.Second, "length of each of its loads")
 	replicationRoundTrip   = flag.Duration("replication.round-trip", siteRoundTrip, "round trip to its destination, or 0 for no relay")
 	replicationConcurrency = flag.Int("replication.concurrency", 2048, "--concurrency of its replicator")
@@ -83,17 +85,24 @@ func (b *replicationBenchmark) measurePhase(name string, isFinished func(replica
 	startTime, startSeconds := time.Now(), b.readProcessorSeconds()
 	var lags []time.Duration
 	var last replicate.Status
+	// peakRate is the highest of any two seconds, which leaves out the wait for the last watermark.
+	var peakRate, windowCount int64 = 0, first.Copied + first.Retagged
+	windowStart := startTime
 	for hasFinished := false; !hasFinished; time.Sleep(100 * time.Millisecond) {
 		var err error
 		last, err = b.readStatus()
 		if err == nil {
 			lags, hasFinished = append(lags, last.Lag.Round(100*time.Millisecond)), isFinished(last)
 		}
+		if elapsed := time.Since(windowStart); err == nil && elapsed >= 2*time.Second {
+			count := last.Copied + last.Retagged
+			peakRate, windowCount, windowStart = max(peakRate, int64(float64(count-windowCount)/elapsed.Seconds())), count, time.Now()
+		}
 		require.Less(b, time.Since(startTime), 5*time.Minute)
 	}
 	slices.Sort(lags)
 	duration, copied, tagged, unchanged := time.Since(startTime), last.Copied-first.Copied, last.Retagged-first.Retagged, last.Unchanged-first.Unchanged
-	fmt.Printf("%s: %.1fs copied=%d tagged=%d unchanged=%d lag_p50=%s lag_max=%s cpu_us_per_key:", name, duration.Seconds(), copied, tagged, unchanged, lags[len(lags)/2], lags[len(lags)-1])
+	fmt.Printf("%s: %.1fs peak_keys_per_s=%d copied=%d tagged=%d unchanged=%d lag_p50=%s lag_max=%s cpu_us_per_key:", name, duration.Seconds(), peakRate, copied, tagged, unchanged, lags[len(lags)/2], lags[len(lags)-1])
 	endSeconds := b.readProcessorSeconds()
 	for _, group := range []string{"replicator", "relay", "proxies", "servers", "source"} {
 		fmt.Printf(" %s=%.0f", group, 1e6*(endSeconds[group]-startSeconds[group])/float64(copied+tagged+unchanged))
@@ -137,18 +146,29 @@ func BenchmarkReplication(benchmark *testing.B) {
 	})
 	b.measurePhase("first copy", func(status replicate.Status) bool { return status.ComparedKey == nil })
 	for rate := range strings.SplitSeq(*replicationRates, ",") {
-		load, endTime := b.startLoad("--rate", rate, "--duration", replicationDuration.String(), "--resume-history", b.historyPath), make(chan time.Time, 1)
-		go func() {
-			assert.NoError(b, load.Wait(), "%s", load.Stdout)
-			endTime <- time.Now()
-		}()
-		var loadEnd time.Time
-		b.measurePhase(rate+"/s", func(status replicate.Status) bool {
-			if len(endTime) > 0 {
-				loadEnd = <-endTime
-			}
-			return !loadEnd.IsZero() && status.Lag < time.Since(loadEnd)
-		})
-		fmt.Printf("  %s\n", regexp.MustCompile(`Throughput: .*`).FindString(fmt.Sprint(load.Stdout)))
+		b.measureLoad(rate+"/s", b.startLoad("--rate", rate, "--duration", replicationDuration.String(), "--resume-history", b.historyPath))
 	}
+	// The two clusters share the processors, so only a backlog shows what the replicator and the destination can do.
+	require.NoError(b, replicator.Process.Signal(syscall.SIGSTOP))
+	loadError := b.startLoad("--clients", "1024", "--duration", "3s", "--resume-history", b.historyPath).Wait()
+	require.NoError(b, errors.Join(loadError, replicator.Process.Signal(syscall.SIGCONT)))
+	loadEnd := time.Now()
+	b.measurePhase("backlog", func(status replicate.Status) bool { return status.Lag < time.Since(loadEnd) })
+}
+
+// measureLoad ends when the replica has every change of load.
+func (b *replicationBenchmark) measureLoad(name string, load *exec.Cmd) {
+	endTime := make(chan time.Time, 1)
+	go func() {
+		assert.NoError(b, load.Wait(), "%s", load.Stdout)
+		endTime <- time.Now()
+	}()
+	var loadEnd time.Time
+	b.measurePhase(name, func(status replicate.Status) bool {
+		if len(endTime) > 0 {
+			loadEnd = <-endTime
+		}
+		return !loadEnd.IsZero() && status.Lag < time.Since(loadEnd)
+	})
+	fmt.Printf("  %s\n", regexp.MustCompile(`Throughput: .*`).FindString(fmt.Sprint(load.Stdout)))
 }
