@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -74,6 +76,10 @@ func (f *replicateFlags) runReplicator(command *cobra.Command, locations []strin
 	config.Destination, err = openSite(locations[1], "", config.Logger)
 	if err != nil {
 		return err
+	}
+	// The heap is small beside the stacks of the workers and connections, which each collection scans.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
 	}
 	replicator := replicate.New(config)
 	if f.adminAddress != "" {

@@ -18,7 +18,7 @@ func (p *Proxy) MergeTags(request object.TagMergeRequest) error {
 		merged = *current
 		return request.Check(buildInfo(current))
 	}}
-	if err := merge.Run(executor{p, request.Client}); err != nil || !request.IsVersioned {
+	if err := merge.Commit(executor{p, request.Client}); err != nil || !request.IsVersioned {
 		return classifyError(err)
 	}
 	versions, keys := p.openHistory(request.Key, nil)

@@ -36,7 +36,7 @@ func (m *TagMerge) Run(executor Executor) error {
 	return m.Commit(executor)
 }
 
-// Commit is Run for a caller that has just read the key. It commits even tags that it leaves as they are, because those may
+// Commit is Run for a caller that expects the tags to be new, which saves it a read. It commits even tags that it leaves as they are, because those may
 // be the unfinished ones of another update.
 func (m *TagMerge) Commit(executor Executor) error {
 	keepsPresent := func(present protocol.MetadataTimestamp) bool { return present.Compare(m.Timestamp) >= 0 }

@@ -106,7 +106,7 @@ func TestMultipartUploadIsCompletedOnlyWithTheSourceMD5(t *testing.T) {
 		require.NoError(t, err)
 		bucket.PartSize = 2
 		digest := md5.Sum([]byte("layer"))
-		_, err = destinationWrite{Bucket: bucket, key: "layer", fence: bucket.getFence()}.putObject(t.Context(), description{size: 5, md5: digest[:]}, strings.NewReader(content))
+		_, err = destinationWrite{Bucket: bucket, key: "layer"}.putObject(t.Context(), description{size: 5, md5: digest[:]}, strings.NewReader(content))
 		require.Equal(t, isIntact, err == nil, "content=%q, error=%v", content, err)
 		require.Equal(t, isIntact, isCompleted.Load(), "content=%q", content)
 	}

@@ -42,15 +42,18 @@ type endpoint struct {
 
 // ResolveEndpoint implements s3.EndpointResolverV2.
 func (s *endpointSet) ResolveEndpoint(context.Context, s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
-	now := time.Now().UnixNano()
-	var chosen *endpoint
-	for range s.endpoints {
-		chosen = s.endpoints[s.requestCount.Add(1)%uint64(len(s.endpoints))]
+	return smithyendpoints.Endpoint{URI: s.chooseEndpoint().bucketURL, Properties: buildSigningProperties()}, nil
+}
+
+func (s *endpointSet) chooseEndpoint() (chosen *endpoint) {
+	first, now := s.requestCount.Add(1), time.Now().UnixNano()
+	for offset := range uint64(len(s.endpoints)) {
+		chosen = s.endpoints[(first+offset)%uint64(len(s.endpoints))]
 		if chosen.avoidedUntil.Load() < now {
 			break
 		}
 	}
-	return smithyendpoints.Endpoint{URI: chosen.bucketURL, Properties: buildSigningProperties()}, nil
+	return chosen
 }
 
 // Do implements s3.HTTPClient.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -95,16 +96,16 @@ func (b *Bucket) requestToken(ctx context.Context, method string) (http.Header, 
 	if token == "" {
 		return nil, fmt.Errorf("the response has no header %s", runName)
 	}
-	b.runToken.Store(&token)
+	b.newestToken.Store(&token)
 	return header, nil
 }
 
-// getFence returns the option that sends the present token, if there is one. A write may use it only for a state that
-// it reads from the source afterwards.
-func (b *Bucket) getFence() func(*s3.Options) {
-	headers := map[string]string{}
-	if token := b.runToken.Load(); token != nil {
-		headers[runName] = *token
+// getRunToken returns the present token, or "". A write may use it only for a state that it reads from the source afterwards.
+func (b *Bucket) getRunToken() string { return aws.ToString(b.newestToken.Load()) }
+
+// addRunToken is the option of each request of w that changes the key.
+func (w destinationWrite) addRunToken(options *s3.Options) {
+	if w.runToken != "" {
+		setHeaders(map[string]string{runName: w.runToken})(options)
 	}
-	return setHeaders(headers)
 }

@@ -99,7 +99,7 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 	if u.isLastWriteFinal(present) {
 		return result, nil
 	}
-	write := destinationWrite{Bucket: u.Destination, key: u.key, presentETag: present.etag, fence: u.Destination.getFence()}
+	write := destinationWrite{Bucket: u.Destination, key: u.key, presentETag: present.etag, runToken: u.Destination.getRunToken()}
 	original, body, isCopy, err := u.readOriginal(ctx, present, exists)
 	if body != nil {
 		defer body.Close()

@@ -26,8 +26,9 @@ const (
 	maxCopyObjectSize = 5 << 30
 	// maxTemporaryKeyAge is the age from which a temporary key counts as left by a killed run. Deleting one that is
 	// still in use only makes its run repeat the upload.
-	maxTemporaryKeyAge = 24 * time.Hour
-	temporaryKeyName   = "ecstore-copy-temporary-"
+	maxTemporaryKeyAge  = 24 * time.Hour
+	taggingLengthHeader = "X-Ecstore-Tagging-Length"
+	temporaryKeyName    = "ecstore-copy-temporary-"
 )
 
 // temporaryKeyPattern captures the Unix time at which the key was created.
@@ -39,6 +40,15 @@ func encodeTags(tags map[string]string) string {
 		values.Set(name, value)
 	}
 	return values.Encode()
+}
+
+func decodeTags(encoded string) (map[string]string, error) {
+	values, err := url.ParseQuery(encoded)
+	tags := make(map[string]string, len(values))
+	for name := range values {
+		tags[name] = values.Get(name)
+	}
+	return tags, err
 }
 
 // hasLongTags reports whether a store may refuse a request head that has the tags of d beside its headers.
@@ -68,7 +78,7 @@ func sendTagsInBody(tags map[string]string) func(*s3.Options) {
 		}
 		edited.ContentLength = max(request.ContentLength, 0) + int64(len(encoded))
 		edited.Header.Del("Content-Length")
-		edited.Header.Set("X-Ecstore-Tagging-Length", strconv.Itoa(len(encoded)))
+		edited.Header.Set(taggingLengthHeader, strconv.Itoa(len(encoded)))
 		*request = *edited
 		return nil
 	})
@@ -77,7 +87,7 @@ func sendTagsInBody(tags map[string]string) func(*s3.Options) {
 // uploadThroughTemporaryKey uploads and tags a temporary key, and publishes it by CopyObject, which carries the bytes,
 // the headers and the tags together.
 func (w destinationWrite) uploadThroughTemporaryKey(ctx context.Context, original description, body io.Reader) (etag string, _ error) {
-	temporary := destinationWrite{Bucket: w.Bucket, key: fmt.Sprintf("%s%d-%s", temporaryKeyName, time.Now().Unix(), rand.Text()), fence: w.fence}
+	temporary := destinationWrite{Bucket: w.Bucket, key: fmt.Sprintf("%s%d-%s", temporaryKeyName, time.Now().Unix(), rand.Text()), runToken: w.runToken}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()

@@ -14,10 +14,12 @@ import (
 
 // The methods in this file serve a caller that chooses the keys and the retries itself, in place of Run. They need EnableStamps.
 
-// Change is what a change feed has reported about a key.
+// Change names a key that the destination probably lacks, or has in an older state.
 type Change struct {
 	Key         string
 	HasOnlyTags bool
+	// MayDelete has the meaning that it has in CompareKey.
+	MayDelete bool
 	// Copied is an earlier result of CopyChange for the key, or zero.
 	Copied stamp.Stamp
 }
@@ -28,7 +30,7 @@ func (j *Job) CopyChange(ctx context.Context, change Change) (copied stamp.Stamp
 	err := j.attemptKey(ctx, change.Key, func(ctx context.Context, u *keyUpdate) (result Summary, err error) {
 		result, copied, err = u.copyChange(ctx, change)
 		if errors.Is(err, errChanged) {
-			u.mayDelete, copied = true, stamp.Stamp{}
+			u.mayDelete, u.copiesTombstones, copied = change.MayDelete, true, stamp.Stamp{}
 			return u.updateKey(ctx)
 		}
 		return result, err

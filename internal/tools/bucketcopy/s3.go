@@ -1,7 +1,6 @@
 package bucketcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -23,7 +23,6 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
-	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/s3err"
 	"ecstore/internal/tools/location"
 )
@@ -38,19 +37,25 @@ type Bucket struct {
 	client       *s3.Client
 	endpoints    *endpointSet
 	name, prefix string
+	// signer, credentials and region serve the requests that bypass client.
+	signer      *v4.Signer
+	credentials aws.Credentials
+	region      string
 	// usesStamps says that reads return stamps, and that writes have them.
 	usesStamps bool
 	// PartSize is also the size above which an object is uploaded in parts. A write with a stamp keeps the parts of the source instead.
 	PartSize int64
-	// runToken is nil unless the bucket is a destination with which registerRun has registered.
-	runToken atomic.Pointer[string]
+	// newestToken is nil unless the bucket is a destination with which registerRun has registered.
+	newestToken atomic.Pointer[string]
 }
 
 // newTransport never decompresses: a tile with "Content-Encoding: gzip" is copied as it is stored.
 func newTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableCompression = true
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 4096
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 16384
+	// A tile and its head then take one system call.
+	transport.WriteBufferSize = 32 << 10
 	return transport
 }
 
@@ -72,7 +77,10 @@ func OpenBucket(text, region string, credentials aws.Credentials) (*Bucket, erro
 		Retryer:    aws.NopRetryer{},
 		APIOptions: []func(*middleware.Stack) error{saveResponseHeader},
 	})
-	return &Bucket{client: client, endpoints: endpoints, name: parsed.Bucket, prefix: parsed.Prefix, PartSize: defaultPartSize}, nil
+	return &Bucket{
+		client: client, endpoints: endpoints, name: parsed.Bucket, prefix: parsed.Prefix, PartSize: defaultPartSize,
+		signer: v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }), credentials: credentials, region: region,
+	}, nil
 }
 
 func getErrorCode(err error) string {
@@ -171,27 +179,15 @@ func (b *Bucket) listKeysAfter(ctx context.Context, keyPrefix, startAfter string
 var requestTags = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Tagging-Directive", "ACCESS"))
 
 func (b *Bucket) describeObject(ctx context.Context, key string) (description, error) {
-	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags, b.requestStamps)
+	if b.usesStamps {
+		d, _, err := b.readStamped(ctx, http.MethodHead, key)
+		return d, err
+	}
+	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
-		return b.describeFailure(err)
+		return description{}, translateNotFound(err)
 	}
 	return b.readDescription(ctx, key, output.ResultMetadata)
-}
-
-func (b *Bucket) requestStamps(options *s3.Options) {
-	if b.usesStamps {
-		addQuery(url.Values{stamp.ReadSubresource: {""}})(options)
-	}
-}
-
-// describeFailure returns the stamps of an absent key with errNotFound.
-func (b *Bucket) describeFailure(err error) (d description, _ error) {
-	refusal, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
-	if b.usesStamps && hasResponse && refusal.HTTPStatusCode() == http.StatusNotFound {
-		err := d.parseStamps(refusal.Response.Header)
-		return d, cmp.Or(err, errNotFound)
-	}
-	return d, translateNotFound(err)
 }
 
 // readPartSizes returns nil unless a multipart upload has created the object that d describes.
@@ -227,10 +223,12 @@ func isEcstoreResponse(header http.Header) bool {
 }
 
 func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (description, io.ReadCloser, error) {
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags, b.requestStamps)
+	if b.usesStamps {
+		return b.readStamped(ctx, http.MethodGet, key)
+	}
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
-		d, err := b.describeFailure(err)
-		return d, nil, err
+		return description{}, nil, translateNotFound(err)
 	}
 	d, err := b.readDescription(ctx, key, output.ResultMetadata)
 	if err != nil {
@@ -282,9 +280,6 @@ func getResponseHeader(result middleware.Metadata) http.Header {
 func (b *Bucket) readDescription(ctx context.Context, key string, result middleware.Metadata) (description, error) {
 	header := getResponseHeader(result)
 	d, err := parseDescription(header, metadataPrefix)
-	if err == nil && b.usesStamps {
-		err = d.parseStamps(header)
-	}
 	if err != nil {
 		return d, err
 	}
@@ -293,10 +288,7 @@ func (b *Bucket) readDescription(ctx context.Context, key string, result middlew
 	}
 	d.tags = map[string]string{}
 	if encoded := slices.Concat(header["X-Amz-Tagging"], header["X-Ecstore-Tagging"]); len(encoded) > 0 {
-		tags, err := url.ParseQuery(encoded[0])
-		for name := range tags {
-			d.tags[name] = tags.Get(name)
-		}
+		d.tags, err = decodeTags(encoded[0])
 		return d, err
 	}
 	// A missing x-amz-tagging-count can mean that the access key may not read tags, so it proves nothing.

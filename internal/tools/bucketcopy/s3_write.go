@@ -29,8 +29,8 @@ type destinationWrite struct {
 	key string
 	// presentETag is that of the version that the write replaces, or empty if the key was absent.
 	presentETag string
-	// fence is the result of a call of getFence that has preceded the read of the source.
-	fence func(*s3.Options)
+	// runToken is the result of a call of getRunToken that has preceded the read of the source.
+	runToken string
 	// stamp, unless it is zero, takes the place of presentETag. replaces is the value of stamp.ReplacesParameter, or empty.
 	stamp    stamp.Stamp
 	replaces string
@@ -38,18 +38,13 @@ type destinationWrite struct {
 	partSizes []int64
 }
 
-func (w destinationWrite) addStamp(options *s3.Options) {
-	if !w.stamp.IsZero() {
-		addQuery(w.formatStampQuery())(options)
-	}
-}
-
 // addCondition is the option of the request that replaces the object.
 func (w destinationWrite) addCondition(options *s3.Options) {
 	if w.stamp.IsZero() {
 		requireETag(w.presentETag)(options)
+	} else {
+		addQuery(w.formatStampQuery())(options)
 	}
-	w.addStamp(options)
 }
 
 func (w destinationWrite) putTags(ctx context.Context, tags map[string]string) error {
@@ -57,12 +52,12 @@ func (w destinationWrite) putTags(ctx context.Context, tags map[string]string) e
 	for name, value := range tags {
 		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
 	}
-	_, err := w.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &w.name, Key: w.formatKey(w.key), Tagging: tagging}, w.addStamp, w.fence)
+	_, err := w.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &w.name, Key: w.formatKey(w.key), Tagging: tagging}, w.addRunToken)
 	return err
 }
 
 func (w destinationWrite) deleteObject(ctx context.Context) error {
-	_, err := w.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &w.name, Key: w.formatKey(w.key)}, w.addCondition, w.fence)
+	_, err := w.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &w.name, Key: w.formatKey(w.key)}, w.addCondition, w.addRunToken)
 	return err
 }
 
@@ -110,7 +105,7 @@ func (w destinationWrite) putObject(ctx context.Context, original description, b
 	switch {
 	case !original.hasLongTags():
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
-	case w.usesStamps || w.runToken.Load() != nil: // A store that has either also accepts tags in the body.
+	case w.usesStamps || w.runToken != "": // A store that has either also accepts tags in the body.
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInBody(original.tags))
 	case original.size <= maxCopyObjectSize:
 		etag, err = w.uploadThroughTemporaryKey(ctx, original, body)
@@ -148,7 +143,7 @@ func (w destinationWrite) uploadWhole(ctx context.Context, original description,
 	if original.md5 != nil {
 		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(original.md5))
 	}
-	output, err := w.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, w.addCondition, w.fence)
+	output, err := w.client.PutObject(ctx, input, streamBody, setHeaders(original.headers), tags, w.addCondition, w.addRunToken)
 	if err != nil {
 		return "", err
 	}
@@ -191,7 +186,7 @@ func (w destinationWrite) uploadInParts(ctx context.Context, original descriptio
 	}
 	output, err := w.client.CompleteMultipartUpload(ctx,
 		&s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, MultipartUpload: &completed},
-		w.addCondition, w.fence)
+		w.addCondition, w.addRunToken)
 	if err != nil {
 		return "", err
 	}
@@ -210,7 +205,7 @@ func (w destinationWrite) recordSourceETag(ctx context.Context, etag string, ori
 	_, err := w.client.CopyObject(ctx, &s3.CopyObjectInput{
 		Bucket: &w.name, Key: w.formatKey(w.key), CopySource: w.formatCopySource(),
 		CopySourceIfMatch: aws.String(`"` + etag + `"`), MetadataDirective: types.MetadataDirectiveReplace, ContentType: original.getContentType(),
-	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}), w.fence)
+	}, setHeaders(original.headers), setHeaders(map[string]string{sourceETagHeader: sourceETag, copyETagHeader: etag}), w.addRunToken)
 	if getStatusCode(err) == http.StatusRequestHeaderFieldsTooLarge || getErrorCode(err) == "MetadataTooLarge" {
 		return nil // The copy is complete without the record, which only saves the next run a transfer.
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/s3err"
@@ -27,7 +28,7 @@ const unreadableDelay = time.Second
 var (
 	errSourceIsOlder = errors.New("the destination has a newer state than the source, which has therefore lost a change; " +
 		"restore the key with `ecstore copy`, or delete it at the destination")
-	errNoStamp = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it")
+	errNoStamp = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it or read its tags")
 )
 
 // ReadIdentity returns a name that no other bucket has had, or "" if the store does not support stamps.
@@ -67,6 +68,15 @@ func (d *description) parseStamps(header http.Header) error {
 	return storedError
 }
 
+// describeStampedFailure returns the stamps of an absent key with errNotFound.
+func describeStampedFailure(err error) (d description, _ error) {
+	refusal, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	if hasResponse && refusal.HTTPStatusCode() == http.StatusNotFound {
+		err = cmp.Or(d.parseStamps(refusal.Response.Header), errNotFound)
+	}
+	return d, err
+}
+
 // findRefusal returns the stored stamp if that has refused a write.
 func findRefusal(err error) (stored stamp.Stamp, isRefused bool) {
 	refusal, isResponse := errors.AsType[smithy.APIError](err)
@@ -79,7 +89,7 @@ func findRefusal(err error) (stored stamp.Stamp, isRefused bool) {
 
 // newStampedWrite must precede the read of the source.
 func (u *keyUpdate) newStampedWrite() destinationWrite {
-	return destinationWrite{Bucket: u.Destination, key: u.key, fence: u.Destination.getFence()}
+	return destinationWrite{Bucket: u.Destination, key: u.key, runToken: u.Destination.getRunToken()}
 }
 
 func (w destinationWrite) formatStampQuery() url.Values {
@@ -93,7 +103,7 @@ func (w destinationWrite) formatStampQuery() url.Values {
 // copyTags returns errChanged if the destination lacks the content of original.
 func (u *keyUpdate) copyTags(ctx context.Context, write destinationWrite, original description) (Summary, error) {
 	write.stamp, write.replaces = original.stamp, ""
-	err := write.putTags(ctx, original.tags)
+	err := write.putStampedTags(ctx, original.tags)
 	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && stored.Covers(original.stamp) {
 		return Summary{Unchanged: 1}, nil
 	}
@@ -111,7 +121,12 @@ func (u *keyUpdate) copyObject(ctx context.Context, write destinationWrite, orig
 	if err != nil {
 		return Summary{}, fmt.Errorf("source: %w", err)
 	}
-	_, err = write.putObject(ctx, original, &timedReader{Reader: body, timer: u.timer, size: original.size})
+	body = &timedReader{Reader: body, timer: u.timer, size: original.size}
+	if write.partSizes == nil {
+		err = write.putStampedObject(ctx, original, body)
+	} else {
+		_, err = write.putObject(ctx, original, body)
+	}
 	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && write.replaces == "" {
 		if stored.Covers(original.stamp) {
 			return Summary{Unchanged: 1}, nil
@@ -124,7 +139,7 @@ func (u *keyUpdate) copyObject(ctx context.Context, write destinationWrite, orig
 // copyDeletion returns errChanged if the destination has newer content.
 func (u *keyUpdate) copyDeletion(ctx context.Context, write destinationWrite, deletion stamp.Stamp) (Summary, error) {
 	write.stamp = deletion
-	err := write.deleteObject(ctx)
+	err := write.deleteStamped(ctx)
 	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(deletion) {
 		return Summary{Unchanged: 1}, nil
 	}

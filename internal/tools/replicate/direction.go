@@ -125,7 +125,7 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 		return nil, err
 	}
 	r.Logger.Info("starting the first copy", "cursor", r.cursorName)
-	return r.Source.writeCheckpoint(ctx, r.cursorName, &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new("")}})
+	return r.Source.writeCheckpoint(ctx, r.cursorName, &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), WasEmpty: isEmpty}})
 }
 
 // beginFailback gives each key that the destination has changed since reverse the state of the source. The source's feed has

@@ -26,6 +26,8 @@ type work struct {
 	// sequencer is the highest of the events, or empty for a comparison.
 	sequencer   string
 	hasOnlyTags bool
+	// isNew says that a comparison need not read the destination, which was empty at its start.
+	isNew bool
 	// mayDelete says that the key has had an event, or that the operator has permitted its deletion.
 	mayDelete bool
 }

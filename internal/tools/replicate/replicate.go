@@ -190,7 +190,7 @@ func (r *Replicator) compareAllKeys(ctx context.Context, s *session) error {
 			if err != nil {
 				return err
 			}
-			listedKey, works = key, append(works, work{key: key, mayDelete: r.DeletesExtraKeys})
+			listedKey, works = key, append(works, work{key: key, isNew: s.start.WasEmpty, mayDelete: r.DeletesExtraKeys})
 			if len(works) == comparisonBatchSize {
 				addBatch()
 			}
@@ -221,7 +221,7 @@ func (r *Replicator) getCheckpoint() *checkpoint {
 		FailingKeys: append(changes.failingKeys, comparisons.failingKeys...), ExtraKeyCount: s.extraKeyOffset + r.comparisonJob.GetSummary().Extra,
 	}}
 	if isComparing {
-		current.ComparedKey = &comparisons.passed.value
+		current.ComparedKey, current.WasEmpty = &comparisons.passed.value, s.start.WasEmpty
 	}
 	return current
 }

@@ -91,6 +91,8 @@ func (s *Site) formatCursorName() string {
 type state struct {
 	// ComparedKey is nil unless the keys after it have yet to be compared.
 	ComparedKey *string `json:"compared_key,omitempty"`
+	// WasEmpty says that the destination had no object at the start of that comparison.
+	WasEmpty bool `json:"was_empty,omitempty"`
 	// ExtraKeyCount counts the keys that the latest comparison has found only in the destination, and has kept.
 	ExtraKeyCount int64        `json:"extra_key_count,omitempty"`
 	FailingKeys   []failingKey `json:"failing_keys,omitempty"`

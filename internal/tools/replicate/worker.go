@@ -34,6 +34,10 @@ func (r *Replicator) runWorker(ctx context.Context, job *bucketcopy.Job, q *queu
 }
 
 func attemptTask(ctx context.Context, job *bucketcopy.Job, t *task, recent *recentStamps) error {
+	if t.isNew && t.failureCount == 0 {
+		_, err := job.CopyChange(ctx, bucketcopy.Change{Key: t.key, MayDelete: t.mayDelete})
+		return err
+	}
 	if t.sequencer == "" || t.failureCount >= comparedFailureCount {
 		return job.CompareKey(ctx, t.key, t.mayDelete)
 	}
@@ -41,7 +45,7 @@ func attemptTask(ctx context.Context, job *bucketcopy.Job, t *task, recent *rece
 	if sequencer := copied.GetSequencer(); !copied.IsZero() && t.sequencer <= hex.EncodeToString(sequencer[:]) {
 		return nil // An earlier attempt has read the state of the event, or a newer one.
 	}
-	copied, err := job.CopyChange(ctx, bucketcopy.Change{Key: t.key, HasOnlyTags: t.hasOnlyTags, Copied: copied})
+	copied, err := job.CopyChange(ctx, bucketcopy.Change{Key: t.key, HasOnlyTags: t.hasOnlyTags, MayDelete: t.mayDelete, Copied: copied})
 	if err == nil {
 		recent.setStamp(t.key, copied)
 	}
