@@ -32,20 +32,7 @@ func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 	})
 	require.NoError(t, h.feed.StoreCursor(t.Context(), "backup", feedapi.CursorNow))
 
-	var names []string
-	for _, process := range h.FilterByRole("storage") {
-		names = append(names, process.ID)
-	}
-	// A running owner could replace its lost checkpoint by itself.
-	names = append(names, "proxy-0", "proxy-1")
-	h.Kill(names...)
-	for _, name := range names[:11] {
-		require.NoError(t, os.RemoveAll(h.GetProcess(name).DataDirectory))
-	}
-	h.Restart(names...)
-	_, err := h.TryCommand("repair", "status", "--wait")
-	require.ErrorContains(t, err, "accept-loss")
-	h.RunCommand("repair", "accept-loss", "--yes")
+	h.loseDisks(11)
 
 	stored, err := h.feed.LoadCursor(t.Context(), "backup")
 	require.NoError(t, err)
@@ -60,6 +47,48 @@ func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 		return err == nil && len(page.Events) > 0 && page.Events[len(page.Events)-1].Key == "new" && !page.Watermark.IsZero()
 	})
 	require.Empty(t, h.listLostRecords())
+}
+
+// loseDisks wipes count servers, and accepts the loss.
+func (h *harness) loseDisks(count int) {
+	var names []string
+	for _, process := range h.FilterByRole("storage") {
+		names = append(names, process.ID)
+	}
+	// A running owner could replace its lost checkpoint by itself.
+	names = append(names, "proxy-0", "proxy-1")
+	h.Kill(names...)
+	for _, name := range names[:count] {
+		require.NoError(h.t, os.RemoveAll(h.GetProcess(name).DataDirectory))
+	}
+	h.Restart(names...)
+	_, err := h.TryCommand("repair", "status", "--wait")
+	require.ErrorContains(h.t, err, "accept-loss")
+	h.RunCommand("repair", "accept-loss", "--yes")
+}
+
+func TestObjectsThatAReplicaHasLostAreReplacedOrDeleted(t *testing.T) {
+	t.Parallel()
+	options := devclustertest.Options{Arguments: []string{"--partitions", "8"}}
+	r := newReplication(newHarness(t, devclustertest.Start(t, options), "tiles"), newHarness(t, devclustertest.Start(t, options), "tiles"))
+	// No server has a whole copy of an object of this size.
+	content := strings.Repeat("tile", 256<<10)
+	for _, key := range []string{"overwritten", "deleted", "tagged", "unchanged"} {
+		r.source.putObject(key, content)
+	}
+	r.catchUp()
+	r.destination.loseDisks(11)
+	r.source.putObject("overwritten", "second")
+	r.source.deleteObject("deleted")
+	r.source.putTag("tagged", "infrared")
+	r.catchUp()
+	require.NotContains(t, r.destination.RunCommand("object", "list-unreadable"), "overwritten")
+	environment, argv := r.formatCommand(nil)
+	argv[1] = "copy"
+	output, err := r.source.runProcess(environment, argv...)
+	require.NoError(t, err, output)
+	require.Regexp(t, `^2 copied .* 1 unchanged`, output)
+	r.requireEqualObjects()
 }
 
 // After the interruption the partitions take writes and all records are readable, so the servers show no loss.

@@ -185,8 +185,8 @@ func testReplicationRefusals(r *replication) {
 	newReplication(r.source, r.source).requireRefusal("overlap", "--overwrite")
 	wrongKey, missingBucket := *r, *r
 	wrongKey.destinationKey.SecretAccessKey, missingBucket.destinationLocation = "wrong", r.destinationLocation+"-missing"
-	wrongKey.requireRefusal("403")
-	missingBucket.requireRefusal("404")
+	wrongKey.requireRefusal("its secret is wrong")
+	missingBucket.requireRefusal("does not exist")
 	require.Contains(r.source.t, r.destination.readObjects()["tile"], "destination")
 	r.catchUp("--overwrite")
 	r.requireEqualObjects()

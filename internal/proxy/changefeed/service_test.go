@@ -370,3 +370,31 @@ func TestPrefixSelectsEvents(t *testing.T) {
 		require.ElementsMatch(t, []string{"public/", "public/a"}, keys)
 	})
 }
+
+func TestManyIdleFeedsArePolledOnceASecond(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const feedCount, measuredSeconds = 100, 2
+		p := f.startProxy("proxy-0")
+		var cursors []*Cursor
+		for index := range feedCount {
+			f.setFeed(fmt.Sprint("bucket", index), fmt.Sprint("feed", index))
+		}
+		for index := range feedCount {
+			cursors = append(cursors, f.openCursor(p, fmt.Sprint("feed", index), feedapi.CursorNow))
+		}
+		consumeFor := func(seconds int) {
+			for range seconds {
+				for _, cursor := range cursors {
+					p.WaitForSegments(cursor, 0)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		consumeFor(int(idleLogAge.Seconds()) + 2)
+		before := p.store.requestCount.Load()
+		consumeFor(measuredSeconds)
+		require.InEpsilon(t, feedCount*ShardCount, (p.store.requestCount.Load()-before)/measuredSeconds, 0.05)
+		f.putObjects("bucket7", "tile")
+		f.requireKeys(p, cursors[7], "tile")
+	})
+}

@@ -8,6 +8,10 @@ import (
 const (
 	// tailInterval is the interval at which a proxy with consumers looks for the next segment of each shard.
 	tailInterval = 150 * time.Millisecond
+	// A log without a segment for idleLogAge is polled less often if many feeds have consumers: each of those adds
+	// idleIntervalPerFeed, up to roundInterval. journal/change-feed.md has the gain.
+	idleLogAge          = 10 * time.Second
+	idleIntervalPerFeed = 10 * time.Millisecond
 	// maxCheckpointAge is below trimInterval, so that a consumer learns of an expired segment before its number is free again.
 	maxCheckpointAge = time.Second
 	// tailIdleTimeout ends the polling of a feed without consumers.
@@ -66,22 +70,35 @@ func (s *Service) useTail(feedID string) *tail {
 }
 
 // keepTail reports whether t is still in use, and otherwise ends it.
-func (s *Service) keepTail(feedID string, t *tail) bool {
+func (s *Service) keepTail(feedID string, t *tail) (tailCount int, isInUse bool) {
 	s.tailMutex.Lock()
 	defer s.tailMutex.Unlock()
 	if s.tails[feedID] == t && time.Since(t.lastUse) > tailIdleTimeout {
 		delete(s.tails, feedID)
 	}
-	return s.tails[feedID] == t
+	return len(s.tails), s.tails[feedID] == t
 }
 
 func (s *shard) followLog(feedID string, t *tail) {
-	for end := (logEnd{}); s.service.keepTail(feedID, t); time.Sleep(tailInterval) {
+	var end logEnd
+	for lastGrowth := time.Now(); ; {
+		tailCount, isInUse := s.service.keepTail(feedID, t)
+		if !isInUse {
+			return
+		}
 		next := s.pollLog(feedID, end)
+		if next.next != end.next {
+			lastGrowth = time.Now()
+		}
 		if next.err != nil || next != end {
 			end = next
 			t.setEnd(s.index, end)
 		}
+		interval := tailInterval
+		if time.Since(lastGrowth) > idleLogAge {
+			interval = min(max(interval, time.Duration(tailCount)*idleIntervalPerFeed), roundInterval)
+		}
+		time.Sleep(interval)
 	}
 }
 

@@ -34,10 +34,16 @@ var (
 // ReadIdentity returns a name that no other bucket has had, or "" if the store does not support stamps.
 func (b *Bucket) ReadIdentity(ctx context.Context) (string, error) {
 	output, err := b.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &b.name})
-	if err != nil {
-		return "", err
+	// The response to HEAD has no document with the cause.
+	switch {
+	case err == nil:
+		return getResponseHeader(output.ResultMetadata).Get(stamp.BucketHeader), nil
+	case getStatusCode(err) == http.StatusForbidden:
+		return "", fmt.Errorf("access key %s is unknown, revoked, expired or limited to other buckets, or its secret is wrong: %w", b.credentials.AccessKeyID, err)
+	case getStatusCode(err) == http.StatusNotFound:
+		return "", fmt.Errorf("bucket %q does not exist: %w", b.name, err)
 	}
-	return getResponseHeader(output.ResultMetadata).Get(stamp.BucketHeader), nil
+	return "", err
 }
 
 // probeIdentity is ReadIdentity with retries. Another store can refuse HeadBucket to a key that may use only a prefix.
