@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/s3api/s3err"
 )
 
 // The methods in this file serve a caller that chooses the keys and the retries itself, in place of Run. They need EnableStamps.
@@ -97,7 +98,13 @@ func (b *Bucket) SetResponseTimeout(timeout time.Duration) {
 
 // IsAccessError reports whether err will recur for every key, because the access key is refused or a bucket is gone.
 func IsAccessError(err error) bool {
-	return getStatusCode(err) == http.StatusForbidden || getErrorCode(err) == "NoSuchBucket" || getErrorCode(err) == "ExpiredToken" || errors.Is(err, errNoStamp)
+	switch getErrorCode(err) {
+	case s3err.NoSuchBucket.Name, s3err.ExpiredToken.Name:
+		return true
+	case s3err.QuotaExceeded.Name, s3err.RequestTimeTooSkewed.Name:
+		return false
+	}
+	return getStatusCode(err) == http.StatusForbidden || errors.Is(err, errNoStamp)
 }
 
 // IsTransient reports whether a request that has failed with err can succeed when it is repeated.
