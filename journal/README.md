@@ -85,6 +85,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Bucket deletion](bucket-deletion.md): how no write to a deleted bucket is acknowledged.
 - [Usage per bucket](bucket-usage.md): how objects are counted without a listing.
 - [The change feed](change-feed.md): how every change is found in the servers' lists, and how a lost deletion is noticed.
+- [Replication](replication.md): which stamps order the writes of a second site, how its direction is known, and what limits its rate.
 - [Lifecycle rules](lifecycle.md): how expiry spares an object that has just changed.
 - [Versioning](versioning.md): how a key keeps its versions without a change of its GET, and what that costs.
 

@@ -95,7 +95,7 @@ The cost in throughput and CPU is below the noise of the host. The p99 of GETs a
 In CPU profiles on 4 shared cores, the feed took 2.5% of a proxy and 1% of a server with 128 partitions. With 4,096 partitions and only 8,600 operations per second it took 6.6% and 13%, because the scans cost about a quarter of a core whatever the load.
 
 Every consumer reads and decodes every segment. With 3,000 operations per second on 4 shared cores, 4,000 streams whose prefixes matched nothing raised the p99 of GET from 20 to 24 ms, and that of the lag from 1.2 to 6.3 s.
-Before the prefix was compared in the decoder, that lag was 7.6 and 11.8 s in two runs. Polling 150 idle feeds for their consumers cost a proxy 0.65 cores.
+Before the prefix was compared in the decoder, that lag was 7.6 and 11.8 s in two runs. Polling 150 idle feeds for their consumers cost a proxy 0.65 cores, for 16,000 reads a second. An idle log of one of many feeds is now polled once a second, which leaves 2,400 reads and can add 0.85 s to its first event.
 
 | Condition, on 4 shared cores | p99 of the lag |
 |---|---|
