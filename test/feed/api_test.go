@@ -154,7 +154,12 @@ func (h *harness) createKey(flags ...string) aws.Credentials {
 
 // sendRequest sends an anonymous request if credentials is empty.
 func (h *harness) sendRequest(credentials aws.Credentials, method, query, body string) *http.Response {
-	request, err := http.NewRequestWithContext(h.t.Context(), method, h.Endpoints[0]+"/"+h.bucket+"?"+query, strings.NewReader(body))
+	return h.sendToTarget(credentials, method, "?"+query, body)
+}
+
+// sendToTarget is sendRequest for a target that follows the name of the bucket.
+func (h *harness) sendToTarget(credentials aws.Credentials, method, target, body string) *http.Response {
+	request, err := http.NewRequestWithContext(h.t.Context(), method, h.Endpoints[0]+"/"+h.bucket+target, strings.NewReader(body))
 	require.NoError(h.t, err)
 	if credentials.HasKeys() {
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")

@@ -67,7 +67,7 @@ func (h *harness) loseDisks(count int) {
 	h.RunCommand("repair", "accept-loss", "--yes")
 }
 
-func TestObjectsThatAReplicaHasLostAreReplacedOrDeleted(t *testing.T) {
+func TestReplicationAfterALossAtEitherSite(t *testing.T) {
 	t.Parallel()
 	options := devclustertest.Options{Arguments: []string{"--partitions", "8"}}
 	r := newReplication(newHarness(t, devclustertest.Start(t, options), "tiles"), newHarness(t, devclustertest.Start(t, options), "tiles"))
@@ -89,6 +89,12 @@ func TestObjectsThatAReplicaHasLostAreReplacedOrDeleted(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Regexp(t, `^2 copied .* 1 unchanged`, output)
 	r.requireEqualObjects()
+
+	// The replica now has the only copies, which the comparison after the source's loss must keep.
+	expected := r.destination.readObjects()
+	r.source.loseDisks(11)
+	require.Contains(t, r.catchUp(), "the change feed has lost events")
+	require.Equal(t, expected, r.destination.readObjects())
 }
 
 // After the interruption the partitions take writes and all records are readable, so the servers show no loss.

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -28,7 +29,7 @@ func TestReplication(t *testing.T) {
 	first, second := devclustertest.Start(t, options), devclustertest.Start(t, options)
 	for name, run := range map[string]func(*replication){
 		"failover": testFailoverAndFailback, "expiry": testComparisonAfterAnExpiredCursor, "refusals": testReplicationRefusals, "prefixes": testReplicationOfPrefixes,
-		"versions": testReplicationOfVersionedBuckets,
+		"versions": testReplicationOfVersionedBuckets, "older-source": testKeyThatIsOlderInTheSourceKeepsFailing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -264,4 +265,28 @@ func testReplicationOfVersionedBuckets(r *replication) {
 	objectIDs, markerIDs := r.destination.listVersions()
 	require.Len(t, objectIDs, 4, "each object that became current is a version of the replica")
 	require.Len(t, markerIDs, 2)
+}
+
+func testKeyThatIsOlderInTheSourceKeepsFailing(r *replication) {
+	source, t := r.source, r.source.t
+	source.putObject("tile", "first")
+	r.catchUp()
+	lost, err := stamp.Parse(source.sendToTarget(source.getCredentials(), http.MethodHead, "/tile?"+stamp.ReadSubresource, "").Header.Get(stamp.Header))
+	require.NoError(t, err)
+	lost.Content[0]++
+	response := r.destination.sendToTarget(r.destination.getCredentials(), http.MethodPut, "/tile?"+stamp.WriteParameter+"="+lost.String(), "lost by the source")
+	require.Equal(t, http.StatusOK, response.StatusCode)
+
+	source.putTag("tile", "infrared")
+	source.putObject("other", "first")
+	require.Contains(t, r.requireRefusal(`except for 1 keys that keep failing, such as "tile"`), "the destination has a newer state than the source")
+	objects := r.destination.readObjects()
+	require.Contains(t, objects["tile"], "lost by the source")
+	require.Contains(t, objects, "other")
+
+	// The cursor has passed the event, so only the stored key leads to this copy.
+	r.destination.deleteObject("tile")
+	r.startReplicator()
+	r.waitUntilCurrent()
+	r.requireEqualObjects()
 }
