@@ -34,3 +34,32 @@ The simulator ran the 3,493 replica seeds among 9,000 seeds from 563579500005 on
 
 `TestReplicaMatchesHistoryUnderFaults` compared 112,109 reads of a replica 80 ms away with 19,184 acknowledged changes, through eight kinds of faults. With the rule `a stamped write replaces no newer content` disabled, it reports reversed keys.
 
+## Rate and lag
+
+`BenchmarkReplication` runs two clusters of 14 servers, the load, the replicator and a relay that adds 80 ms on one machine with 32 cores and one disk. The runs had 40,000 tiles, `--concurrency 2048`, and 8 s of
+16,000 offered changes a second, of which 3 in 8 were overwrites. Each cell has three alternating runs.
+
+| Measurement | Through the SDK | Direct requests |
+|---|---|---|
+| First copy, in seconds | 8.2, 6.4, 5.9 | 4.5, 4.1, 4.8 |
+| Its best two seconds, in thousand keys per second | 5.6, 6.7, 7.1 | 9.8, 8.9, 10.5 |
+| Its replicator, in CPU µs per key | 1,564, 1,411, 1,309 | 489, 421, 402 |
+| Changes that the source completed, in thousands per second | 8.1, 9.5, 8.2 | 10.3, 12.7, 10.0 |
+| Median lag in seconds | 4.6, 2.2, 1.6 | 3.2, 1.8, 2.6 |
+| Highest lag in seconds | 6.7, 4.9, 3.6 | 5.2, 4.4, 4.6 |
+| Replicator, in CPU µs per changed key | 1,121, 1,014, 930 | 425, 389, 400 |
+| Destination's proxies, likewise | 585, 446, 422 | 500, 389, 455 |
+| Destination's servers, likewise | 1,042, 668, 613 | 691, 581, 608 |
+| Best two seconds of a backlog, in thousand keys per second | 7.0, 9.8, 6.2 | 9.3, 8.3, 5.7 |
+
+The lag includes the seconds after the load, in which an idle feed's watermark is up to 4 s old.
+
+The SDK's middleware was the largest single cost, so the requests for one key now use only its signer. The second column has three more changes, which were not timed separately. The collector of the replicator runs at 400%.
+A first copy into an empty bucket omits the HEAD of the destination, which saves one of three requests. A merge of tags omits one read, whose gain is within the spread of the destination's rows.
+The lag and the rate of a backlog did not change beyond their spread.
+
+**The target of 32,000 changes a second was not reached, and could not be offered.** Beside its replica, the source completed only 10,000 to 12,700. The feed merged those into about 73,000 keys in each run.
+About half of the cores were idle, so the shared disk is the likely limit, but no run has isolated it.
+
+A key costs the replicator 0.4 ms and the destination 1.0 to 1.2 ms. The 18,000 events a second that the feed delivers at the peak would therefore take about 7 and 20 cores. The destination is the larger part, because a stamped PUT is a
+conditional write with three synced rounds where a plain one has two, and a merge of tags stores its reservation. A request with a batch of tag updates, and a merge without a reservation, are the next things to try.
