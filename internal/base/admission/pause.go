@@ -109,8 +109,9 @@ func (c *controller) evaluatePause() (hasEnded bool) {
 	case !isSaturated && c.latency > c.getSaturatedLatency():
 		// Other work has begun during the pause.
 		return true
-	case isSaturated && c.schedulingDelay*maxLagDelayRatio > float64(p.minLatency):
+	case isSaturated && c.load.viewerRate > 0 && c.schedulingDelay*maxLagDelayRatio > float64(p.minLatency):
 		// This process lacks processor time, perhaps for the requests that arrive during the pause. The base follows in steps if that lasts.
+		// Without viewers, a lower base would only spend more of that time on refusals.
 		c.baseLatency = c.getSaturatedLatency()
 		return true
 	case isSaturated:

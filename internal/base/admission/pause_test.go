@@ -17,7 +17,7 @@ func TestPauseTakesOnlyTheLatencyOfAPunctualProcessForALag(t *testing.T) {
 	}{{time.Millisecond, latency, 6 * demand * latency.Seconds()}, {latency / 4, 2*baseLatency + saturationMargin, capacity}} {
 		c := &NewLimiter(nil).controller
 		c.baseLatency, c.latency, c.capacity, c.schedulingDelay = baseLatency, latency, capacity, float64(testCase.schedulingDelay)
-		c.load.limitedDemand = demand
+		c.load.limitedDemand, c.load.viewerRate = demand, demand
 		c.startPause(false)
 		c.now = c.now.Add(time.Second)
 		require.False(t, c.evaluatePause(), "one measurement does not show that the latency has stopped falling")
