@@ -8,6 +8,8 @@ import "time"
 const (
 	// The cluster is saturated above twice the base latency plus saturationMargin. The high target is that plus highTargetMargin.
 	saturationMargin, highTargetMargin = 5 * time.Millisecond, 15 * time.Millisecond
+	// Without viewers, only throughput matters. A proxy with few operations in progress spends its processors on refusals.
+	throughputMargin = 100 * time.Millisecond
 	// The low target is lowTargetFactor times the base latency. Batches and commits cause minLowTarget well below the capacity.
 	lowTargetFactor, minLowTarget = 1.5, 2 * time.Millisecond
 	// All proxies see the same latency, so equal targets would leave any division of the cluster among them stable. The target
@@ -41,7 +43,10 @@ func (c *controller) isUsualRate() bool {
 // chooseTarget returns the latency that reads may have beside the limited operations.
 func (c *controller) chooseTarget() time.Duration {
 	unservedShare := max(1-c.load.limitedRate/max(c.load.limitedDemand, 1), 0)
-	if c.load.viewerRate == 0 || c.isUsualMix() || c.isUsualRate() || c.trial.isActive {
+	if c.load.viewerRate == 0 {
+		return c.getHighTarget() + throughputMargin
+	}
+	if c.isUsualMix() || c.isUsualRate() || c.trial.isActive {
 		return time.Duration(float64(c.getHighTarget()) * (1 + highFairnessSlope*unservedShare))
 	}
 	return time.Duration(float64(c.getLowTarget()) * (1 + lowFairnessSlope*(unservedShare-0.5)))
