@@ -44,5 +44,6 @@ Each answers a question that one proxy cannot read from a latency: whether the l
 | **Wrong guess: a cluster that is full of writes delays its reads.** With all 4,096 connections in flight, reads took 8 to 10 ms, below the high target, so a trial never ended | A trial counts the writes in the cluster as its backlog too |
 | A trial ended when its queue had not shrunk for eight quarter seconds. Each periodic pause reset that count | The backlog has to fall by 15% each second, which cannot go on for ever |
 | On real processes, a stall of 30 ms at the end of a second ended the trial of a load that fitted | A new backlog gets one second to shrink |
+| **The right base made a burst worse.** With the usual mix tripled on 8 busy cores, the limit stayed at its floor, and refusals took the processors: 246,000 to 339,000 were unanswered, against 82,000 to 97,000 before. The old code had lifted its limit by mistake | Without viewers, the target is 100 ms higher. Three runs then left 700 to 22,000 unanswered |
 | A starved proxy joined the trial of another at once. Their trials then ended in turn, and restarted each other | It joins after 2 s, which no failing trial outlasts |
 | A high target of six times the base turned one wrong base into a far higher one at the next proxy | It is twice the base plus 20 ms |
