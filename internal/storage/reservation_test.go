@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/fault"
 	"ecstore/internal/protocol"
 )
 
@@ -40,13 +41,26 @@ func (f *fixture) reserveTags(nanos uint64) protocol.StateID {
 	f.writeVersion(1, newFragment(1, 10))
 	reserved := newState(1).ID
 	f.confirmState(reserved)
-	// The first proposal starts the write of the ceiling, which can end before that proposal is answered.
-	if f.requireOK(addProposal(firstRead, nanos)).IsReserved {
-		require.NotEmpty(f.t, f.GetStore().GetRecord("tag_ceiling"), "a reservation precedes its tag ceiling")
-	}
 	require.Eventually(f.t, func() bool { return f.requireOK(addProposal(firstRead, nanos)).IsReserved }, pollTimeout, pollInterval)
 	reserved.Metadata[protocol.RegisterTags].SetNanos(nanos)
 	return reserved
+}
+
+func TestTagsAreReservedOnlyBelowASyncedCeiling(t *testing.T) {
+	f := newFixture(t)
+	f.writeVersion(1, newFragment(1, 10))
+	f.confirmState(newState(1).ID)
+	proposal := addProposal(firstRead, uint64(time.Now().UnixNano()))
+	f.Faults.SetSettings(fault.Settings{SyncError: true})
+	// The second proposal follows the failed write of the ceiling, which the first has started.
+	for range 2 {
+		require.False(t, f.requireOK(proposal).IsReserved)
+		require.NoError(t, f.Barrier())
+	}
+	f.Faults.SetSettings(fault.Settings{})
+	f.requireOK(proposal)
+	require.NoError(t, f.Barrier())
+	require.True(t, f.requireOK(proposal).IsReserved)
 }
 
 func TestReservationOfALandSurvivesARestartUntilItsConfirm(t *testing.T) {

@@ -94,6 +94,8 @@ type repairState struct {
 	peers peerView
 	// peersChanged makes the next retry look at every key again.
 	peersChanged bool
+	// isRetryDue makes the next pass a retry, even before nextRetry.
+	isRetryDue bool
 	// beforeAbsence is nil unless a peer that was ready for the earlier examinations is absent, or has just returned.
 	beforeAbsence *examinedPrefix
 	// outageStart is since when too many slots are unreachable for two more losses, or 0.
@@ -185,7 +187,8 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	}
 	// Peers that come and go during an outage, as under overload, get no more than the usual retries.
 	startsOver := !s.isWaiting || s.peersChanged && s.peers.ready == protocol.AllSlots
-	s.pass.isActive, s.pass.isRetry = true, startsOver || r.host.Now().Uptime >= s.nextRetry
+	s.pass.isActive, s.pass.isRetry = true, startsOver || s.isRetryDue || r.host.Now().Uptime >= s.nextRetry
+	s.isRetryDue = false
 	if startsOver {
 		s.retryDelay = 0
 	}
@@ -339,8 +342,8 @@ func (r *Recovery) updatePeers(p *protocol.Partition, probes []ScanCall) {
 		s.peersChanged = true
 	}
 	// Handoffs restore redundancy, so they do not wait for the next retry. An outage becomes long at most once in that many deadlines.
-	if peers.needsHandoffs && !previous.needsHandoffs {
-		s.nextRetry = now
+	if peers.needsHandoffs && !previous.needsHandoffs && !mutation.IsDisabled("a long outage ends the delay of retries") {
+		s.isRetryDue = true
 	}
 }
 

@@ -87,3 +87,22 @@ func TestServerWithFewReachableSlotsDoesNotQueryDegradedKeys(t *testing.T) {
 		require.Equal(t, expected, r.isDue(p, &record, recordNeeds{isAged: true}), "reachable=%014b", reachable)
 	}
 }
+
+// Each page of a pass may probe the peers, and the end of a retry sets the time of the next.
+func TestOutageThatBecomesLongDuringARetryStartsAnother(t *testing.T) {
+	host, timing := recentBacklogHost{records: []protocol.Record{{Sequence: 1}}}, protocol.DefaultTiming
+	r, p := NewRecovery(host, timing, 0), host.GetPartition()
+	r.updatePeers(p, nil)
+	s := &r.repair
+	s.isWaiting, s.pass = true, repairPass{isActive: true, isRetry: true, hasProbed: true, agedSequence: 1}
+	s.outageStart -= longOutageDeadlines * timing.Deadline
+	r.updatePeers(p, nil)
+	require.True(t, s.peers.needsHandoffs)
+	for _, expected := range []bool{true, false} {
+		r.endPass(p)
+		require.NoError(t, r.beginPass(p))
+		require.Equal(t, expected, s.pass.isRetry)
+		require.Equal(t, expected, s.pass.repeatedQueries)
+		s.pass.agedSequence = 1
+	}
+}

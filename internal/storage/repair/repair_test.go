@@ -387,6 +387,7 @@ func testRestartDuringAnOutageRepeatsNoExamination(t *testing.T) {
 	c.checkObjects()
 }
 
+//mutation:requires a long outage ends the delay of retries
 func TestLongOutageEndsTheDelayOfRetries(t *testing.T) {
 	// Retries are up to 12 deadlines apart, so the outage begins at three phases of that interval.
 	for _, phase := range []time.Duration{0, 4, 8} {

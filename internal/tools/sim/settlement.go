@@ -77,7 +77,7 @@ func (r *clientRequest) findPromisingVoters() (voters protocol.SlotSet) {
 			examined.Add(call.slot)
 			isGranted := !call.isUnsent && call.isResolved && call.status == protocol.StatusOK
 			isAnswered := isGranted && call.resolvedAt <= prepareEnd
-			isAwaitable := isGranted && call.resolvedAt-call.sentAt <= maxPromptLatency && accept.sentAt-r.started < replyTimeout-maxPromptLatency
+			isAwaitable := isGranted && call.resolvedAt-call.sentAt <= maxPromptLatency && prepareEnd-r.started < replyTimeout-maxPromptLatency
 			if (isAnswered || isAwaitable) && r.wasVoterSince(call.slot, call.sentAt) {
 				voters.Add(call.slot)
 			}
