@@ -67,6 +67,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		options.PrepareDirectory(c.Directory, basePort)
 	}
 	t.Cleanup(c.Stop)
+	t.Cleanup(c.reportProblems)
 	c.Launch()
 	return c
 }
