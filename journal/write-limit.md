@@ -47,3 +47,37 @@ Each answers a question that one proxy cannot read from a latency: whether the l
 | **The right base made a burst worse.** With the usual mix tripled on 8 busy cores, the limit stayed at its floor, and refusals took the processors: 246,000 to 339,000 were unanswered, against 82,000 to 97,000 before. The old code had lifted its limit by mistake | Without viewers, the target is 100 ms higher. Three runs then left 700 to 22,000 unanswered |
 | A starved proxy joined the trial of another at once. Their trials then ended in turn, and restarted each other | It joins after 2 s, which no failing trial outlasts |
 | A high target of six times the base turned one wrong base into a far higher one at the next proxy | It is twice the base plus 20 ms |
+
+## Measurements
+
+A machine with 32 cores held 14 servers, two proxies and the generator, with 20,000 tiles. Every answer was checked, and no viewer was refused. Old and new builds alternated.
+These runs lasted 3 to 6 s, and preceded the last two rules of the table above.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 20,000 GETs beside 70,000 offered PUTs a second | GET p99, ms | 610 on a disturbed host, 45 | 34, 26 |
+| | PUTs a second | 21,400, 29,300 | 26,700, 31,600 |
+| 50,000 GETs beside 35,000 PUTs a second | GET p99, ms | 92, 19 | 71, 20 |
+| | PUTs a second | 21,600, 29,400 | 32,400; 34,100 without a refusal |
+| 4,000 GETs beside 14,000 PUTs a second, all on 4 cores; one run of an earlier build | GET p99, ms | 803 | 150, and 45 to 67 after the first second |
+| | PUTs a second | 5,400 | 2,200 |
+| `atlas` with 1,024 and 4,096 clients; one run each | Operations a second | 127,100 and 147,800 | 125,500 and 149,200 |
+| `atlas` at 50,000/s alone; one run each | GET p99, ms | 5.7 | 4.6 |
+| Beside 2.4 GB/s of 2 MB GETs | | 5.2 | 5.3 |
+| Beside 8 clients that read 64 MiB objects | | 5.2 | 5.5 |
+| Beside 32 clients that write 2 MB objects | | 10.6 | 14.6 |
+| 112,000 operations/s on 12 keys; one run of an earlier build | | | 11.5, with 83% of the reads in the round of another |
+
+### Where viewers wait in a flood
+
+A histogram in the proxy gave a median of 1.5 to 2 ms and a p99 of 5.5 to 10 ms. The generator saw 10 to 17 ms. About 1% of the reads had hedged, and they were half or more of the slowest percent: a tenth of the routes had one server marked as slow.
+So the tail is single servers that stall for several milliseconds, and not a queue that the limit could shorten. Why they stall was not isolated.
+
+The first second has 40 to 90 ms with any limit, while 4,096 connections open. A profile of that second on another machine had 27% of a proxy in faults of new huge pages for their buffers.
+
+| Variant, one run each | PUTs a second | GET p99 of the last four seconds, ms |
+|---|---|---|
+| A low target of 3.5 ms instead of 2, in a run that was mostly a trial | 34,800 | 22 to 27 |
+| Sweeps at most 0.4 ms apart | 35,800 | 14 to 38 |
+
+**Twice the viewers' p99 is still missed,** by a factor of about two in a steady flood. The flood's connections also open so slowly that it first looks like a load that may fit, and often gets a trial.
