@@ -308,6 +308,8 @@ Older files use [older terms](../README.md).
 - [A new consumer of a busy feed got 410 at once](oldest-cursor-expires-at-once.md)
 - [A fast clock left watermarks in the future, and a new consumer had no lag](feed-watermarks.md)
 - [A tag update hid a late PUT from the change feed](tag-update-hides-a-late-put.md)
+- [A delayed write left an older state in the replica for good](comparison-leaves-no-stamp.md)
+- [A failback missed changes, and exited with 0](failback-misses-changes.md)
 - [`mc` took one key for another, and a misspelled filter selected every key](notification-keys-and-filters.md)
 
 ## `ecstore copy`

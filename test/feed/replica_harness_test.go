@@ -28,10 +28,18 @@ type replication struct {
 	// destinationLocation and destinationKey are those that the replicator uses.
 	destinationLocation string
 	destinationKey      aws.Credentials
+	// sourcePrefix is empty, or follows the source's bucket with a slash.
+	sourcePrefix string
 }
 
 func newReplication(source, destination *harness) *replication {
-	return &replication{source, destination, destination.formatLocation(), destination.getCredentials()}
+	return &replication{source, destination, destination.formatLocation(), destination.getCredentials(), ""}
+}
+
+// selectPrefix restricts both locations to prefix, and returns r.
+func (r *replication) selectPrefix(prefix string) *replication {
+	r.sourcePrefix, r.destinationLocation = "/"+prefix, r.destinationLocation+"/"+prefix
+	return r
 }
 
 func (r *replication) formatCommand(flags []string) (environment, argv []string) {
@@ -39,7 +47,7 @@ func (r *replication) formatCommand(flags []string) (environment, argv []string)
 		"SOURCE_AWS_ACCESS_KEY_ID=" + r.source.AccessKey, "SOURCE_AWS_SECRET_ACCESS_KEY=" + r.source.SecretKey,
 		"AWS_ACCESS_KEY_ID=" + r.destinationKey.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + r.destinationKey.SecretAccessKey,
 	}
-	return environment, append([]string{devclustertest.BuildBinary(r.source.t), "replicate", r.source.formatLocation(), r.destinationLocation}, flags...)
+	return environment, append([]string{devclustertest.BuildBinary(r.source.t), "replicate", r.source.formatLocation() + r.sourcePrefix, r.destinationLocation}, flags...)
 }
 
 func (r *replication) startReplicator(flags ...string) (kill func()) {

@@ -30,6 +30,7 @@ func TestReplication(t *testing.T) {
 	for name, run := range map[string]func(*replication){
 		"failover": testFailoverAndFailback, "expiry": testComparisonAfterAnExpiredCursor, "refusals": testReplicationRefusals, "prefixes": testReplicationOfPrefixes,
 		"versions": testReplicationOfVersionedBuckets, "older-source": testKeyThatIsOlderInTheSourceKeepsFailing,
+		"delayed": testDelayedWritesOfKeysThatHaveChangedBack, "promotion": testPromotionOfABucketWithAReplicatedPrefix,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,8 +39,10 @@ func TestReplication(t *testing.T) {
 	}
 }
 
-func (h *harness) promoteBucket() {
-	output, err := h.runProcess(h.formatEnvironment(), devclustertest.BuildBinary(h.t), "promote", h.formatLocation())
+func (h *harness) promoteBucket() { h.promotePrefix("") }
+
+func (h *harness) promotePrefix(prefix string) {
+	output, err := h.runProcess(h.formatEnvironment(), devclustertest.BuildBinary(h.t), "promote", h.formatLocation()+"/"+prefix)
 	require.NoError(h.t, err, output)
 }
 

@@ -47,6 +47,9 @@ type keyUpdate struct {
 	mayDelete, needsVerification bool
 	// copiesTombstones permits a deletion without mayDelete, if the source has the tombstone of the key.
 	copiesTombstones bool
+	// requiresStamp also writes a state that looks equal, unless the destination has its stamp. Only that refuses a delayed write of a
+	// state in between, as when the source has created and deleted the key.
+	requiresStamp bool
 	// isInSource says that a comparison has found the key in the source.
 	isInSource bool
 	// written has the ETags, headers and tags that the last write has given the destination. It is empty after a delete.

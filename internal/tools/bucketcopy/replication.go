@@ -19,8 +19,10 @@ import (
 type Change struct {
 	Key         string
 	HasOnlyTags bool
-	// MayDelete has the meaning that it has in CompareKey.
+	// MayDelete permits the deletion of a key of which the source has no tombstone, as after the loss of its object.
 	MayDelete bool
+	// RequiresStamp makes CompareKey write an equal state whose stamp the destination lacks, because an earlier write may still arrive.
+	RequiresStamp bool
 	// Copied is an earlier result of CopyChange for the key, or zero.
 	Copied stamp.Stamp
 }
@@ -31,21 +33,22 @@ func (j *Job) CopyChange(ctx context.Context, change Change) (copied stamp.Stamp
 	err := j.attemptKey(ctx, change.Key, func(ctx context.Context, u *keyUpdate) (result Summary, err error) {
 		result, copied, err = u.copyChange(ctx, change)
 		if errors.Is(err, errChanged) {
-			u.mayDelete, u.copiesTombstones, copied = change.MayDelete, true, stamp.Stamp{}
-			return u.updateKey(ctx)
+			change.RequiresStamp, copied = true, stamp.Stamp{}
+			return u.compareChange(ctx, change)
 		}
 		return result, err
 	})
 	return copied, err
 }
 
-// CompareKey makes one attempt to make the destination's key equal to the source's. Unless mayDelete is set, it deletes the key
-// only if the source has a tombstone, because a source that has lost an object has none.
-func (j *Job) CompareKey(ctx context.Context, key string, mayDelete bool) error {
-	return j.attemptKey(ctx, key, func(ctx context.Context, u *keyUpdate) (Summary, error) {
-		u.mayDelete, u.copiesTombstones = mayDelete, true
-		return u.updateKey(ctx)
-	})
+// CompareKey makes one attempt to make the destination's key equal to the source's. Unlike CopyChange, it reads the destination first.
+func (j *Job) CompareKey(ctx context.Context, change Change) error {
+	return j.attemptKey(ctx, change.Key, func(ctx context.Context, u *keyUpdate) (Summary, error) { return u.compareChange(ctx, change) })
+}
+
+func (u *keyUpdate) compareChange(ctx context.Context, change Change) (Summary, error) {
+	u.mayDelete, u.copiesTombstones, u.requiresStamp = change.MayDelete, true, change.RequiresStamp
+	return u.updateKey(ctx)
 }
 
 func (j *Job) attemptKey(ctx context.Context, key string, attempt func(context.Context, *keyUpdate) (Summary, error)) error {

@@ -211,18 +211,20 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 	if body != nil {
 		defer body.Close()
 	}
-	isAbsent, hasTombstone := errors.Is(err, errNotFound), original.stamp.HasContent()
+	// The record of the source is its object or its tombstone.
+	isAbsent, hasRecord := errors.Is(err, errNotFound), original.stamp.HasContent()
 	hasNewerTags := present.storedStamp.HasSameContent(original.stamp) && !present.storedStamp.Covers(original.stamp)
+	lacksStamp := u.requiresStamp && !u.IsDryRun && hasRecord && !present.storedStamp.Covers(original.stamp)
 	switch {
 	case err != nil && !isAbsent:
 		return result, err
-	case isAbsent && !exists:
+	case isAbsent && !exists && !lacksStamp:
 		return result, nil
-	case isAbsent && !u.mayDelete && !(u.copiesTombstones && hasTombstone):
+	case isAbsent && !u.mayDelete && !(u.copiesTombstones && hasRecord):
 		return Summary{Extra: 1}, nil
-	case isCopy && maps.Equal(present.tags, original.tags):
+	case isCopy && maps.Equal(present.tags, original.tags) && !lacksStamp:
 		return Summary{Unchanged: 1}, nil
-	case hasTombstone && present.storedStamp.HasNewerContent(original.stamp):
+	case hasRecord && present.storedStamp.HasNewerContent(original.stamp):
 		return result, errSourceIsOlder
 	case u.IsDryRun:
 		return planWrite(isAbsent, isCopy && hasNewerTags, original), nil

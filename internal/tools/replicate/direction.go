@@ -1,10 +1,10 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,14 +29,38 @@ func (s *Site) Promote(ctx context.Context, skipsSettings bool) error {
 		return err
 	}
 	// A later cursor would hide the changes since the first promotion from the failback.
-	promotion, err := s.readCheckpoint(ctx, promotionCursorName)
-	if err == nil && promotion == nil {
-		_, err = s.writeCheckpoint(ctx, promotionCursorName, &checkpoint{position: position{value: feedapi.CursorNow}})
+	var promotion *checkpoint
+	var promoted *Site
+	err := s.retryRequest(ctx, "read a cursor", func() (err error) {
+		promotion, promoted, err = s.findPromotion(ctx)
+		return err
+	})
+	if err == nil && promoted != s {
+		_, err = s.writeCheckpoint(ctx, promotionCursorName, cmp.Or(promotion, &checkpoint{position: position{value: feedapi.CursorNow}}))
 	}
 	if err != nil || skipsSettings || s.feed.Prefix != "" {
 		return err
 	}
 	return s.retryRequest(ctx, "enable the lifecycle rules", func() error { return lifecycleSetting.copyValue(ctx, s, s, resumeExpiry) })
+}
+
+// findPromotion makes one attempt to read the promotion cursor of s, or else that of its whole bucket, which a key with a scope
+// cannot read. It also returns the site that has the cursor. Both are nil without one.
+func (s *Site) findPromotion(ctx context.Context) (*checkpoint, *Site, error) {
+	promotion, err := s.loadCheckpoint(ctx, promotionCursorName)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case promotion != nil:
+		return promotion, s, nil
+	case s.wholeBucket == nil:
+		return nil, nil, nil
+	}
+	promotion, promoted, err := s.wholeBucket.findPromotion(ctx)
+	if feedclient.HasCode(err, s3err.AccessDenied) {
+		err = nil
+	}
+	return promotion, promoted, err
 }
 
 // checkDirection makes one attempt to confirm that the destination is still the same bucket, and no primary.
@@ -49,17 +73,17 @@ func (r *Replicator) checkDirection(ctx context.Context, permitsReverseCursor bo
 	if identity != destination.identity {
 		return fmt.Errorf("%w: the bucket of %s has been replaced; start the command again for a new first copy", errRefused, destination.location)
 	}
-	promotion, err := destination.loadCheckpoint(ctx, promotionCursorName)
+	_, promoted, err := destination.findPromotion(ctx)
 	if err != nil {
 		return err
 	}
-	if promotion != nil {
-		return fmt.Errorf("%w: %s has been promoted, and can have newer objects; replicate in the opposite direction, or undo that with `ecstore feed delete-cursor %[2]s %s`",
-			errRefused, destination.location, promotionCursorName)
+	if promoted != nil {
+		return fmt.Errorf("%w: %s has been promoted, and can have newer objects; replicate in the opposite direction, or undo that with `ecstore feed delete-cursor %[2]s %s` and --compare",
+			errRefused, promoted.location, promotionCursorName)
 	}
 	reverse, err := destination.loadCheckpoint(ctx, r.Source.formatCursorName())
 	if err == nil && reverse != nil && !permitsReverseCursor {
-		return fmt.Errorf("%w: %s is replicated to %s, which has not been promoted; check the direction, or end that replication with `ecstore feed delete-cursor %[2]s %[4]s`",
+		return fmt.Errorf("%w: %s is replicated to %s, which has not been promoted; check the direction, promote it and pass --compare, or end that replication with `ecstore feed delete-cursor %[2]s %[4]s`",
 			errRefused, destination.location, r.Source.location, r.Source.formatCursorName())
 	}
 	return err
@@ -131,10 +155,14 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 // beginFailback gives each key that the destination has changed since reverse the state of the source. The source's feed has
 // all other differences.
 func (r *Replicator) beginFailback(ctx context.Context, promotion, reverse *checkpoint) (*checkpoint, error) {
+	// Storing the cursor again yields the destination's time, which its watermarks have. This machine's clock can be behind that.
+	reverse, err := r.Destination.writeCheckpoint(ctx, r.Source.formatCursorName(), reverse)
+	if err != nil {
+		return nil, err
+	}
 	job := r.newJob()
 	job.IsDryRun, job.ReportChange = !r.Overwrites, func(_, key string) { r.ReportDiscardedKey(key) }
 	start := &checkpoint{position: promotion.position, state: state{IsFailingBack: true}}
-	var err error
 	start.FailingKeys, err = r.compareUnreplicatedKeys(ctx, job, reverse)
 	hasExpired := feedclient.HasCode(err, s3err.CursorExpired)
 	if err != nil && !hasExpired {
@@ -180,7 +208,7 @@ func (r *Replicator) compareUnreplicatedKeys(ctx context.Context, job *bucketcop
 	}
 	addKeys(len(reverse.FailingKeys), func(index int) string { return reverse.FailingKeys[index].Key })
 	var readError error
-	for next, startTime := reverse.position, time.Now(); readError == nil && next.watermark.Before(startTime); {
+	for next := reverse.position; readError == nil && next.watermark.Before(reverse.storedTime); {
 		var page *feedapi.Page
 		page, readError = r.Destination.readPage(ctx, next.value)
 		if readError == nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -33,6 +34,8 @@ type Site struct {
 	logger   *slog.Logger
 	// identity is that of the bucket, from readIdentity.
 	identity string
+	// wholeBucket is the site without its prefix, or nil if it has none.
+	wholeBucket *Site
 }
 
 // OpenSite takes the text of a location.Location, and sends no request.
@@ -43,7 +46,14 @@ func OpenSite(location, region string, credentials aws.Credentials, logger *slog
 	}
 	bucket.SetResponseTimeout(responseTimeout)
 	feed, err := feedclient.Open(location, region, credentials)
-	return &Site{location: location, bucket: bucket, feed: feed, logger: logger}, err
+	if err != nil {
+		return nil, err
+	}
+	site := &Site{location: location, bucket: bucket, feed: feed, logger: logger}
+	if feed.Prefix != "" {
+		site.wholeBucket, err = OpenSite(strings.TrimSuffix(location, "/"+feed.Prefix), region, credentials, logger)
+	}
+	return site, err
 }
 
 // retryRequest calls send until it succeeds, or fails for a reason that a retry cannot remove.

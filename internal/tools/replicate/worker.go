@@ -39,7 +39,8 @@ func attemptTask(ctx context.Context, job *bucketcopy.Job, t *task, recent *rece
 		return err
 	}
 	if t.sequencer == "" || t.failureCount >= comparedFailureCount {
-		return job.CompareKey(ctx, t.key, t.mayDelete)
+		// The write of a failed attempt can still take effect.
+		return job.CompareKey(ctx, bucketcopy.Change{Key: t.key, MayDelete: t.mayDelete, RequiresStamp: t.failureCount > 0})
 	}
 	copied := recent.getStamp(t.key)
 	if sequencer := copied.GetSequencer(); !copied.IsZero() && t.sequencer <= hex.EncodeToString(sequencer[:]) {

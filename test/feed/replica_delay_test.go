@@ -1,0 +1,105 @@
+package feed
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// outage is a proxy that answers 503 for every object, and keeps the first write of each key for a later delivery.
+type outage struct {
+	mutex sync.Mutex
+	// writes has the bytes of the requests, by their paths.
+	writes map[string][]byte
+}
+
+// startOutage returns the location of the destination behind the outage. Requests for the bucket itself pass.
+func (r *replication) startOutage() (_ *outage, location string) {
+	t := r.source.t
+	endpoint, err := url.Parse(r.destination.Endpoints[0])
+	require.NoError(t, err)
+	o, relay := &outage{writes: map[string][]byte{}}, httputil.NewSingleHostReverseProxy(endpoint)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(strings.Trim(request.URL.Path, "/"), "/") {
+			relay.ServeHTTP(writer, request)
+			return
+		}
+		encoded, err := httputil.DumpRequest(request, true)
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if err == nil && request.Method != http.MethodHead && o.writes[request.URL.Path] == nil {
+			o.writes[request.URL.Path] = encoded
+		}
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(server.Close)
+	return o, server.URL + "/" + r.destination.bucket
+}
+
+// deliverWrites sends the kept writes to h, and returns their statuses.
+func (o *outage) deliverWrites(h *harness) (statuses []int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, encoded := range o.writes {
+		request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(encoded)))
+		require.NoError(h.t, err)
+		request.URL, err = url.Parse(h.Endpoints[0] + request.RequestURI)
+		require.NoError(h.t, err)
+		request.RequestURI = ""
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(h.t, err)
+		response.Body.Close()
+		statuses = append(statuses, response.StatusCode)
+	}
+	return statuses
+}
+
+// waitForFailingKeys returns once the replicator has passed every acknowledged change, and has keyCount failing keys.
+func (r *replication) waitForFailingKeys(keyCount int) {
+	now := time.Now()
+	r.source.WaitUntil("the keys keep failing", func() bool {
+		progress, err := r.readProgress(r.source.t.Context())
+		return err == nil && progress.watermark.After(now) && len(progress.FailingKeys) == keyCount
+	})
+}
+
+// After the outage, each key of the source looks like that of the replica. Only a newer stamp then stops the delayed write.
+func testDelayedWritesOfKeysThatHaveChangedBack(r *replication) {
+	source := r.source
+	for _, key := range []string{"overwritten", "tagged", "recreated"} {
+		source.putObject(key, "first")
+	}
+	source.putTag("tagged", "first")
+	r.catchUp()
+
+	interrupted := *r
+	o, location := r.startOutage()
+	interrupted.destinationLocation = location
+	kill := interrupted.startReplicator()
+	source.putObject("overwritten", "second")
+	source.putTag("tagged", "second")
+	source.deleteObject("recreated")
+	source.putObject("deleted", "second")
+	r.waitForFailingKeys(4)
+	source.putObject("overwritten", "first")
+	source.putTag("tagged", "first")
+	source.putObject("recreated", "first")
+	source.deleteObject("deleted")
+	r.waitForFailingKeys(4)
+	kill()
+
+	r.startReplicator()
+	r.waitUntilCurrent()
+	statuses := o.deliverWrites(r.destination)
+	r.requireEqualObjects()
+	require.Len(source.t, statuses, 4)
+	require.Subset(source.t, []int{http.StatusOK, http.StatusPreconditionFailed}, statuses, "a merge of older tags succeeds without effect")
+}
