@@ -152,7 +152,11 @@ func (s *Server) checkClusterVersion() error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
-	r := s.requests.Get().(*request)
+	r, _ := (*exchange.GetState()).(*request)
+	if r == nil {
+		r = new(request)
+		*exchange.GetState() = r
+	}
 	*r = request{Exchange: exchange, server: s, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	s.endHandler(r, s.dispatch(r))
@@ -183,7 +187,6 @@ func (s *Server) endHandler(r *request, err error) {
 	if r.operation.isFrequent {
 		r.ReleaseStrings()
 	}
-	s.requests.Put(r)
 }
 
 func (s *Server) dispatch(r *request) error {
