@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"unsafe"
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
-	"ecstore/internal/base/prefetch"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -54,11 +52,6 @@ var readCalls = sync.Pool{New: func() any { return new(readCall) }}
 
 // Recycle implements coordinator.Recycler.
 func (c *readCall) Recycle() { readCalls.Put(c) }
-
-func (c *readCall) prefetchResult() {
-	prefetch.OwnRange(uintptr(unsafe.Pointer(c)), 256)
-	prefetch.OwnRange(uintptr(unsafe.Pointer(c))+unsafe.Offsetof(c.entry)-640, unsafe.Sizeof(*c)-unsafe.Offsetof(c.entry)+640)
-}
 
 // NeedsBytes implements read.FragmentSink.
 func (c *readCall) NeedsBytes(state protocol.State) bool {

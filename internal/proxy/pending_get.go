@@ -66,9 +66,6 @@ func (g *pendingGet) Complete(err error) {
 // Advance implements object.PendingGet.
 func (g *pendingGet) Advance(result *object.Object) (isDone bool, err error) {
 	p := g.proxy
-	if g.step == stepFinishRead {
-		g.call.prefetchResult()
-	}
 	if g.step == stepAdmit {
 		if g.ticket, err = p.admitRead(g.request.Key); err != nil {
 			g.recycle()

@@ -152,11 +152,7 @@ func (s *Server) checkClusterVersion() error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
 
 func (s *Server) serveExchange(exchange *httpserver.Exchange) {
-	r, _ := (*exchange.GetState()).(*request)
-	if r == nil {
-		r = new(request)
-		*exchange.GetState() = r
-	}
+	r := s.requests.Get().(*request)
 	*r = request{Exchange: exchange, server: s, config: &s.config, id: rand.Uint64(), now: s.config.Now(), operation: unknownOperation, query: r.query[:0], budget: s.documentBudget}
 	r.EndHeader(r.appendID(r.BeginHeader("x-amz-request-id")))
 	s.endHandler(r, s.dispatch(r))
@@ -187,6 +183,7 @@ func (s *Server) endHandler(r *request, err error) {
 	if r.operation.isFrequent {
 		r.ReleaseStrings()
 	}
+	s.requests.Put(r)
 }
 
 func (s *Server) dispatch(r *request) error {

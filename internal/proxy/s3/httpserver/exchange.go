@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ecstore/internal/base/buffer"
 	"ecstore/internal/s3api/httpheader"
 )
 
@@ -59,7 +60,7 @@ func (e *Exchange) IsCanceled() bool { return e.worker.socket.transport.IsClosed
 
 // ReleaseStrings lets another request reuse the memory of the method, the target and the headers. No part of them may be used afterwards.
 func (e *Exchange) ReleaseStrings() {
-	e.worker.spareHead = e.worker.head
+	buffer.Put(e.worker.head)
 	e.worker.head = nil
 }
 
@@ -154,5 +155,3 @@ func (w *streamWriter) Write(body []byte) (int, error) {
 	w.SentLength += int64(len(body))
 	return len(body), nil
 }
-
-func (e *Exchange) GetState() *any { return &e.worker.handlerState }

@@ -49,7 +49,7 @@ func (w *worker) readHead() error {
 	if err != nil {
 		return err
 	}
-	w.head, w.spareHead = append(w.spareHead[:0], head...), nil
+	w.head = append(buffer.Get(len(head))[:0], head...)
 	reader.Discard(len(head) + len("\r\n"))
 	requestLine, err := w.splitHead()
 	if err != nil {

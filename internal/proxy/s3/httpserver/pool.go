@@ -107,7 +107,6 @@ func (p *workerPool) runTasks(wakeup chan struct{}) {
 		for p.wakingCount--; p.countTasks() > 0; p.mutex.Lock() {
 			if w := p.resumed.popTask(); w != nil {
 				p.wakeGoroutineAndUnlock()
-				w.prefetchRequest()
 				w.runUntilIdle()
 			} else {
 				c := p.connections.popTask()

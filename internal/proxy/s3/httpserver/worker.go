@@ -17,8 +17,6 @@ type worker struct {
 	// the call of Exchange.Resume, of which the second lets the request continue.
 	continuation Continuation
 	arrivalCount atomic.Int32
-	// pool is that of the server, which Resume thus finds in the same cache line.
-	pool *workerPool
 
 	exchange  Exchange
 	body      requestBody
@@ -38,8 +36,6 @@ type worker struct {
 	responseOffset int64
 	// head backs the strings of exchange.
 	head         []byte
-	spareHead    []byte
-	handlerState any
 	hasLargeHead bool
 	// chargedHeadLength is the part of Server.chargedHeadBytes that the request holds.
 	chargedHeadLength int64
@@ -62,7 +58,7 @@ const (
 // serveConnection serves the requests that c has sent.
 func serveConnection(c *connection) {
 	w := idleWorkers.Get().(*worker)
-	w.connection, w.pool, w.input = c, c.server.workers, input{stream: c}
+	w.connection, w.input = c, input{stream: c}
 	w.runUntilIdle()
 }
 

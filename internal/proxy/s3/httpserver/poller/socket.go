@@ -73,15 +73,12 @@ func (s *Socket[T]) WritePair(first, second []byte, timeout time.Duration) (int,
 	vector[0].SetLen(len(first))
 	vector[1].SetLen(len(second))
 	for deadline := (time.Time{}); ; {
+		s.output.state.Store(stateDrained)
 		if count, err := rawsocket.Vector(vector[:]).SendBytes(uintptr(s.descriptor)); err != syscall.EAGAIN {
 			return count, os.NewSyscallError("sendmsg", err)
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(timeout)
-		}
-		// An event since the last wait may have followed the failure, so the write is repeated first.
-		if s.output.state.Swap(stateDrained) == stateReady {
-			continue
 		}
 		if err := s.output.waitForEvent(time.Until(deadline)); err != nil {
 			return 0, err
