@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -104,6 +105,7 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 			frameCount, callCount := l.flushScheduled()
 			f.pacer.recordWrite(l, frameCount, callCount)
 		}
+		ablation.Observe('d', ReadClock()-f.pacer.lastSweepTime)
 		clear(links)
 	}
 }

@@ -5,6 +5,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/base/rawsocket"
 )
@@ -134,7 +136,7 @@ func (l *Loop) Run() {
 			continue
 		} else if eventCount > 0 && len(l.tasks) >= minBatchedTaskCount {
 			interval = adjustInterval(interval, eventCount*batchesPerRound < len(l.tasks))
-			SleepThread(interval)
+			SleepThread(cmp.Or(ablation.GetMicroseconds('G'), interval))
 		} else {
 			timeout = deadlineResolution
 		}
