@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
+	"ecstore/internal/proxy/s3/httpserver/poller"
 )
 
 const (
@@ -124,6 +125,7 @@ func (p *workerPool) runTasks(wakeup chan struct{}) {
 			p.scheduleTrimLocked()
 		}
 		p.mutex.Unlock()
+		poller.FlushOwn()
 	}
 }
 
