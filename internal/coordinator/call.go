@@ -3,7 +3,6 @@ package coordinator
 import (
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/rpc"
@@ -146,7 +145,6 @@ func (r *Run) handleOutcome(token callToken, payload []byte, err error, arrived 
 		err = wire.DecodeSimilarReply(payload, reply, &r.described)
 	}
 	if err == nil {
-		ablation.Sample("rfwbxxxx"[class], arrived-r.sentAt[slot])
 		r.recordLatency(slot, class, reply, max(arrived-r.sentAt[slot], 0))
 	}
 	if r.operation == nil {

@@ -1,9 +1,6 @@
 package proxy
 
-import (
-	"ecstore/internal/base/ablation"
-	"ecstore/internal/protocol"
-)
+import "ecstore/internal/protocol"
 
 // meanRequestLimit ends the spare vote when misses, hedges and disagreements already add load.
 const meanRequestLimit = 6
@@ -19,7 +16,7 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 	if streak.isContended() {
 		return protocol.SlotCount - protocol.VoteQuorum
 	}
-	if p.meanRequests.getMean() < meanRequestLimit && ablation.Get('V') == 0 {
+	if p.meanRequests.getMean() < meanRequestLimit {
 		return 1
 	}
 	return 0

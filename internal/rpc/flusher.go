@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -105,7 +104,6 @@ func (f *flusher) runSweeps(stop <-chan struct{}) {
 			frameCount, callCount := l.flushScheduled()
 			f.pacer.recordWrite(l, frameCount, callCount)
 		}
-		ablation.Observe('d', ReadClock()-f.pacer.lastSweepTime)
 		clear(links)
 	}
 }

@@ -1,15 +1,12 @@
 package httpserver
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
-	"ecstore/internal/proxy/s3/httpserver/poller"
 )
 
 const (
@@ -87,7 +84,7 @@ func (p *workerPool) countTasks() int { return p.resumed.getLength() + p.connect
 
 // wakeGoroutineAndUnlock wakes or starts one goroutine, if the queues need another.
 func (p *workerPool) wakeGoroutineAndUnlock() {
-	if p.wakingCount*tasksPerWakeup >= p.countTasks() || p.wakingCount >= cmp.Or(int(ablation.Get('W')), p.maxWakingCount) {
+	if p.wakingCount*tasksPerWakeup >= p.countTasks() || p.wakingCount == p.maxWakingCount {
 		p.mutex.Unlock()
 		return
 	}
@@ -110,7 +107,6 @@ func (p *workerPool) runTasks(wakeup chan struct{}) {
 		for p.wakingCount--; p.countTasks() > 0; p.mutex.Lock() {
 			if w := p.resumed.popTask(); w != nil {
 				p.wakeGoroutineAndUnlock()
-				ablation.Sample('q', getUptime()-w.resumeTime)
 				w.runUntilIdle()
 			} else {
 				c := p.connections.popTask()
@@ -125,7 +121,6 @@ func (p *workerPool) runTasks(wakeup chan struct{}) {
 			p.scheduleTrimLocked()
 		}
 		p.mutex.Unlock()
-		poller.FlushOwn()
 	}
 }
 

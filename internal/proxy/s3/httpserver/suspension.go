@@ -14,7 +14,6 @@ func (e *Exchange) Suspend(continuation Continuation) { e.worker.continuation = 
 // call it, even before Suspend.
 func (e *Exchange) Resume() {
 	if w := e.worker; w.arrivalCount.Add(1) == 2 {
-		w.resumeTime = getUptime()
 		w.server.workers.submitWorker(w)
 	}
 }

@@ -18,12 +18,11 @@ type worker struct {
 	continuation Continuation
 	arrivalCount atomic.Int32
 
-	resumeTime time.Duration
-	exchange   Exchange
-	body       requestBody
-	keepAlive  bool
-	isHTTP11   bool
-	input      input
+	exchange  Exchange
+	body      requestBody
+	keepAlive bool
+	isHTTP11  bool
+	input     input
 	// sentPrefixLength bytes of the status line have been sent as probes.
 	sentPrefixLength int
 	// probeTime, if not 0, is the uptime before a probe whose answer has yet to be recorded.

@@ -5,7 +5,6 @@
 package eventloop
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/prefetch"
 	"ecstore/internal/base/rawsocket"
 )
@@ -136,7 +134,7 @@ func (l *Loop) Run() {
 			continue
 		} else if eventCount > 0 && len(l.tasks) >= minBatchedTaskCount {
 			interval = adjustInterval(interval, eventCount*batchesPerRound < len(l.tasks))
-			SleepThread(cmp.Or(ablation.GetMicroseconds('G'), interval))
+			SleepThread(interval)
 		} else {
 			timeout = deadlineResolution
 		}

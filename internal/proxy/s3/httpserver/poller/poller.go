@@ -14,8 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/ablation"
-	"ecstore/internal/base/finetimer"
 	"ecstore/internal/base/prefetch"
 )
 
@@ -51,32 +49,17 @@ func New[T any](handleInput func(owners []T)) (*Poller[T], error) {
 	}
 	// os.NewFile registers only a non-blocking descriptor with the runtime's poller.
 	modeError := unix.SetNonblock(descriptor, true)
-	p := &Poller[T]{descriptor: descriptor, handleInput: handleInput}
-	go p.runPolls()
-	return p, modeError
-}
-
-func (p *Poller[T]) runPolls() {
-	var timer finetimer.Timer
-	for {
-		duplicate, _ := unix.Dup(p.descriptor)
-		p.file = os.NewFile(uintptr(duplicate), "epoll")
-		raw, _ := p.file.SyscallConn()
-		err := raw.Read(func(uintptr) (isDone bool) {
-			for p.deliverEvents() == maxBatchLength {
-			}
-			return ablation.Get('E') != 0
-		})
-		if err != nil {
-			return
-		}
-		p.file.Close()
-		for interval := ablation.GetMicroseconds('E'); interval != 0; interval = ablation.GetMicroseconds('E') {
-			timer.SleepFor(interval)
-			for p.deliverEvents() == maxBatchLength {
-			}
-		}
+	p := &Poller[T]{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor, handleInput: handleInput}
+	raw, err := p.file.SyscallConn()
+	if err != nil || modeError != nil {
+		return nil, errors.Join(modeError, err, p.Close())
 	}
+	go raw.Read(func(uintptr) (isDone bool) {
+		for p.deliverEvents() == maxBatchLength {
+		}
+		return false
+	})
+	return p, nil
 }
 
 // Close must follow the Close of all sockets.

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ecstore/internal/base/percpu"
 	"ecstore/internal/base/rawsocket"
 )
 
@@ -70,17 +69,6 @@ func (s *Socket[T]) ReadAvailable(destination []byte) (int, error) {
 
 // WritePair writes a prefix of the concatenation of first and second, which must not be empty. It waits up to timeout for buffer space.
 func (s *Socket[T]) WritePair(first, second []byte, timeout time.Duration) (int, error) {
-	if n := len(first) + len(second); n > 50 && n < 12000 {
-		st := &deferred[percpu.GetStripe()]
-		st.Lock()
-		st.data = append(append(st.data, first...), second...)
-		st.items = append(st.items, [2]int{s.descriptor, n})
-		if len(st.items) >= 12 {
-			st.flush()
-		}
-		st.Unlock()
-		return n, nil
-	}
 	vector := [...]syscall.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}}
 	vector[0].SetLen(len(first))
 	vector[1].SetLen(len(second))
@@ -149,36 +137,4 @@ func (s *Socket[T]) Close() error {
 // CloseWrite sends the end of the stream.
 func (s *Socket[T]) CloseWrite() error {
 	return os.NewSyscallError("shutdown", unix.Shutdown(s.descriptor, unix.SHUT_WR))
-}
-
-type stripe struct {
-	sync.Mutex
-	data  []byte
-	items [][2]int
-	_     [72]byte
-}
-
-var deferred [16]stripe
-
-func (st *stripe) flush() {
-	o := 0
-	for _, it := range st.items {
-		unix.RawSyscall6(unix.SYS_SENDTO, uintptr(it[0]), uintptr(unsafe.Pointer(&st.data[o])), uintptr(it[1]), unix.MSG_NOSIGNAL, 0, 0)
-		o += it[1]
-	}
-	st.data, st.items = st.data[:0], st.items[:0]
-}
-func FlushOwn() { st := &deferred[percpu.GetStripe()]; st.Lock(); st.flush(); st.Unlock() }
-func init() {
-	go func() {
-		for {
-			time.Sleep(5 * time.Millisecond)
-			for i := range deferred {
-				st := &deferred[i]
-				st.Lock()
-				st.flush()
-				st.Unlock()
-			}
-		}
-	}()
 }
