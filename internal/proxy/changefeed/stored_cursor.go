@@ -77,14 +77,12 @@ func (s *Service) DeleteCursor(feedID, name, prefix string, client object.Client
 // ListCursors returns the stored cursors of a feed, as an empty slice if it has none.
 func (s *Service) ListCursors(feedID string) ([]feedapi.StoredCursor, error) {
 	keyPrefix, cursors := object.FormatFeedCursorKey(feedID, ""), []feedapi.StoredCursor{}
-	for request := (object.ListRequest{Prefix: keyPrefix, Limit: feedapi.MaxStoredCursors}); ; {
-		page, err := s.Store.List(request)
-		for _, entry := range page.Entries {
-			name, prefix, _ := strings.Cut(entry.Key[len(keyPrefix):], "/")
-			cursors, request.StartAfter = append(cursors, buildStoredCursor(feedID, name, prefix, &entry.Info)), entry.Key
-		}
-		if err != nil || !page.Truncated || len(page.Entries) == 0 {
+	for entry, err := range object.ListAll(s.Store.List, object.ListRequest{Prefix: keyPrefix, Limit: feedapi.MaxStoredCursors}) {
+		if err != nil {
 			return cursors, err
 		}
+		name, prefix, _ := strings.Cut(entry.Key[len(keyPrefix):], "/")
+		cursors = append(cursors, buildStoredCursor(feedID, name, prefix, &entry.Info))
 	}
+	return cursors, nil
 }

@@ -135,21 +135,16 @@ func (s *Service) runCollector(ctx context.Context) {
 // collectEndedFeeds deletes the records of the feeds that the catalog lacks. A feed is in the catalog before it has a record,
 // and its ID is never used again, so a record that was listed before a current catalog was read is garbage.
 func (s *Service) collectEndedFeeds(ctx context.Context) error {
-	for request := (object.ListRequest{Prefix: object.FeedNamespace, Delimiter: "/", Limit: collectionPageSize}); ; {
-		page, err := s.Store.List(request)
+	request := object.ListRequest{Prefix: object.FeedNamespace, Delimiter: "/", Limit: collectionPageSize}
+	for entry, err := range object.ListAll(s.Store.List, request) {
 		if err != nil {
 			return err
 		}
-		for _, entry := range page.Entries {
-			request.StartAfter = entry.Key
-			if err := s.collectPrefix(ctx, entry.Key); err != nil {
-				return err
-			}
-		}
-		if !page.Truncated || len(page.Entries) == 0 {
-			return nil
+		if err := s.collectPrefix(ctx, entry.Key); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // collectPrefix deletes the records of one feed if it has ended, or the checkpoints if all have.

@@ -51,34 +51,29 @@ func CollectOrphans(ctx context.Context, store object.Store, buckets catalog.Cat
 
 // collectNamespace is CollectOrphans for the keys that consist of namespace and a key prefix of a bucket.
 func collectNamespace(ctx context.Context, store object.Store, buckets catalog.Catalog, namespace string) (deletedCount int, _ error) {
-	for request := (object.ListRequest{Prefix: namespace, Delimiter: "/", Limit: maxPageSize, IncludesHidden: true}); ; {
-		page, err := store.List(request)
+	request := object.ListRequest{Prefix: namespace, Delimiter: "/", Limit: maxPageSize, IncludesHidden: true}
+	for entry, err := range object.ListAll(store.List, request) {
 		if err != nil {
 			return deletedCount, err
 		}
-		for _, entry := range page.Entries {
-			keyPrefix := entry.Key[len(namespace):]
-			name, _, isObject := catalog.ParseKey(keyPrefix)
-			if !isObject {
-				return deletedCount, nil // The hidden keys follow those of all buckets.
-			}
-			request.StartAfter = entry.Key
-			if bucket, err := buckets.GetBucket(ctx, name); err == nil && bucket.FormatKey("") == keyPrefix {
-				continue
-			}
-			// An emptied versioned bucket leaves a deletion record for each of its versions.
-			for count := maxPageSize; count == maxPageSize && ctx.Err() == nil; {
-				count, err = deleteOrphans(ctx, store, buckets, namespace, keyPrefix)
-				deletedCount += count
-			}
-			if err != nil {
-				return deletedCount, err
-			}
+		keyPrefix := entry.Key[len(namespace):]
+		name, _, isObject := catalog.ParseKey(keyPrefix)
+		if !isObject {
+			break // The hidden keys follow those of all buckets.
 		}
-		if !page.Truncated || len(page.Entries) == 0 {
-			return deletedCount, nil
+		if bucket, err := buckets.GetBucket(ctx, name); err == nil && bucket.FormatKey("") == keyPrefix {
+			continue
+		}
+		// An emptied versioned bucket leaves a deletion record for each of its versions.
+		for count := maxPageSize; count == maxPageSize && ctx.Err() == nil; {
+			count, err = deleteOrphans(ctx, store, buckets, namespace, keyPrefix)
+			deletedCount += count
+		}
+		if err != nil {
+			return deletedCount, err
 		}
 	}
+	return deletedCount, nil
 }
 
 // deleteOrphans deletes one page of keyPrefix. It deletes only the versions that it has listed before it read the

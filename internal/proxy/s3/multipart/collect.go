@@ -162,21 +162,14 @@ func deleteKeys(ctx context.Context, store object.Store, prefix string, isSelect
 }
 
 func scanKeys(ctx context.Context, store object.Store, prefix string, visit func(key string, info object.Info)) error {
-	request := object.ListRequest{Prefix: prefix, Limit: scanPageSize}
-	for {
-		page, err := store.List(request)
+	for entry, err := range object.ListAll(store.List, object.ListRequest{Prefix: prefix, Limit: scanPageSize}) {
 		if err != nil {
 			return err
 		}
-		for _, entry := range page.Entries {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			visit(entry.Key, entry.Info)
-			request.StartAfter = entry.Key
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		if !page.Truncated || len(page.Entries) == 0 {
-			return nil
-		}
+		visit(entry.Key, entry.Info)
 	}
+	return nil
 }
