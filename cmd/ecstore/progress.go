@@ -9,6 +9,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/operator"
 )
 
@@ -40,9 +41,6 @@ func (s *operatorSession) waitWithProgress(ctx context.Context, label string, qu
 		if answer.BlockingReason != "" {
 			return nil, errors.New(answer.BlockingReason)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(progressPollInterval):
-		}
+		interruptible.Sleep(ctx, progressPollInterval)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/status"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/base/security"
 	"ecstore/internal/placement"
 )
@@ -95,7 +96,7 @@ func skipLeaderlessMembers(ctx context.Context, method string, request, reply an
 	for {
 		if err := invoke(ctx, method, request, reply, connection, options...); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			return err
-		} else if !Sleep(ctx, leaderRetryDelay) {
+		} else if !interruptible.Sleep(ctx, leaderRetryDelay) {
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
@@ -233,16 +234,6 @@ func (d Database) UpdateSettings(ctx context.Context, update func(*Settings)) (s
 
 // TouchCatalog must be part of every transaction that changes a bucket or an access key.
 func TouchCatalog() clientv3.Op { return clientv3.OpPut(CatalogRevisionKey, "") }
-
-// Sleep returns false if ctx ends before duration has passed.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
 
 // Notify sends to channel unless that would block.
 func Notify(channel chan<- struct{}) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control/health"
 )
@@ -40,7 +41,7 @@ func (d Database) WaitForProxies(ctx context.Context, prefix, subject string, ha
 				isWaiting = true
 			}
 		}
-		if !isWaiting || !Sleep(ctx, intervals.NextBackOff()) {
+		if !isWaiting || !interruptible.Sleep(ctx, intervals.NextBackOff()) {
 			return ctx.Err()
 		}
 	}

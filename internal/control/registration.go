@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/protocol"
 )
 
@@ -83,7 +84,7 @@ func (d Database) MaintainRegistration(ctx context.Context, key string, getVersi
 			_, _ = d.Etcd.Revoke(ctx, session.Lease()) // Otherwise the lease expires.
 		}
 	}()
-	for isRunning := true; isRunning; isRunning = Sleep(ctx, upgradeInterval) {
+	for isRunning := true; isRunning; isRunning = interruptible.Sleep(ctx, upgradeInterval) {
 		cluster, minimum := getVersions()
 		if cluster == format.Latest {
 			return

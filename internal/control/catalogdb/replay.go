@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -24,7 +25,7 @@ func (d DB) ReplayCatalogLog(ctx context.Context, log *mirror.Log, revokesUndecr
 		slog.Debug("cannot compare the catalog with its log", "error", err)
 	}
 	err := d.ReplayWithReplica(ctx, log, catalog.Contents{})
-	for err == ErrUploadPeriod && control.Sleep(ctx, control.MaxReplicaPollInterval) {
+	for err == ErrUploadPeriod && interruptible.Sleep(ctx, control.MaxReplicaPollInterval) {
 		err = d.ReplayWithReplica(ctx, log, catalog.Contents{})
 	}
 	if ids, isUndecrypted := errors.AsType[UndecryptedKeysError](err); isUndecrypted && revokesUndecrypted {

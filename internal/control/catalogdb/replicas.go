@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 )
 
@@ -30,6 +31,6 @@ func (d DB) WaitForProbes(ctx context.Context) error {
 	if err := d.WaitForReplicas(ctx); err != nil {
 		return err
 	}
-	control.Sleep(ctx, time.Until(deadline))
+	interruptible.Sleep(ctx, time.Until(deadline))
 	return ctx.Err()
 }

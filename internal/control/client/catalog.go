@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalogdb"
@@ -295,5 +296,5 @@ func (c *Client) runBarrierRound(round *barrierRound) {
 	}
 	round.err = err
 	close(round.done)
-	control.Sleep(c.Lifetime, barrierInterval)
+	interruptible.Sleep(c.Lifetime, barrierInterval)
 }

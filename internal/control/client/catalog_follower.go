@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/catalogdb"
@@ -49,7 +50,7 @@ func (c *Client) FollowCatalogLog(ctx context.Context, log *mirror.Log) {
 		}
 		reportStart()
 		schedule := flushSchedule{sequence: c.State.Load().CatalogRevision}
-		for control.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
+		for interruptible.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
 			current := c.State.Load()
 			if isDue := schedule.isDue(current.GetLogProgress()); !c.hasLeaseFor(pollingLeaseRemainder) {
 				c.pollLog()
@@ -76,7 +77,7 @@ func (c *Client) runLogChecks(reportAttempt func()) {
 			c.recordKnownSequence(missingSequence)
 		}
 		reportAttempt()
-		if err != nil && control.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
+		if err != nil && interruptible.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
 			control.Notify(c.logChecks)
 		}
 	}
@@ -93,7 +94,7 @@ func (c *Client) recordKnownSequence(sequence int64) {
 func (c *Client) waitForFirstLease() {
 	ctx, cancel := context.WithTimeout(c.Lifetime, leaseRenewalInterval)
 	defer cancel()
-	for !c.HasLease() && control.Sleep(ctx, control.MinReplicaPollInterval) {
+	for !c.HasLease() && interruptible.Sleep(ctx, control.MinReplicaPollInterval) {
 	}
 }
 
@@ -131,7 +132,7 @@ func (c *Client) writeLogExclusively(ctx context.Context, write func() error) er
 // cancelWithoutProgress calls cancel when ctx ends, or once getProgress has not changed for timeout.
 func cancelWithoutProgress(ctx context.Context, cancel func(), timeout time.Duration, getProgress func() int64) {
 	defer cancel()
-	for progress, lastChange := getProgress(), time.Now(); time.Since(lastChange) < timeout && control.Sleep(ctx, timeout/10); {
+	for progress, lastChange := getProgress(), time.Now(); time.Since(lastChange) < timeout && interruptible.Sleep(ctx, timeout/10); {
 		if current := getProgress(); current != progress {
 			progress, lastChange = current, time.Now()
 		}

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"ecstore/internal/control"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalogdb"
 )
 
@@ -65,7 +65,7 @@ func (c *Client) IsConfirmationPending() bool {
 
 // runProbes starts a probe once per probeInterval while the lease is not being renewed, until Close.
 func (c *Client) runProbes() {
-	for control.Sleep(c.Lifetime, probeInterval) {
+	for interruptible.Sleep(c.Lifetime, probeInterval) {
 		if !c.hasLeaseFor(pollingLeaseRemainder) {
 			c.startProbe()
 		}
@@ -85,7 +85,7 @@ func (c *Client) startProbe() <-chan singleflight.Result {
 		lookahead.Go(c.lookAhead)
 		err := c.ProbeLog()
 		// After a pause of the process, its connections fail at first.
-		for err != nil && time.Now().Before(deadline) && control.Sleep(c.Lifetime, MinRetryDelay) {
+		for err != nil && time.Now().Before(deadline) && interruptible.Sleep(c.Lifetime, MinRetryDelay) {
 			err = c.ProbeLog()
 		}
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/catalogdb"
@@ -314,7 +315,7 @@ func (c *Client) maintainCache(changes <-chan struct{}) {
 		select {
 		case <-changes:
 			c.writeCache()
-			control.Sleep(c.Lifetime, time.Duration(len(c.GetMap().Nodes))*cacheIntervalPerNode)
+			interruptible.Sleep(c.Lifetime, time.Duration(len(c.GetMap().Nodes))*cacheIntervalPerNode)
 		case <-c.Lifetime.Done():
 			if len(changes) > 0 {
 				c.writeCache()

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 )
 
@@ -18,7 +19,7 @@ const memberPollInterval = 5 * time.Second
 // its first list, which the configured endpoints may reach by other addresses.
 func (c *Client) followMembers() {
 	var initialAddresses []string
-	for isRunning := true; isRunning; isRunning = control.Sleep(c.Lifetime, memberPollInterval) {
+	for isRunning := true; isRunning; isRunning = interruptible.Sleep(c.Lifetime, memberPollInterval) {
 		initialAddresses = c.UpdateEndpoints(initialAddresses)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/protocol"
@@ -20,7 +21,7 @@ func (c *Client) PublishIncarnation(ctx context.Context, node protocol.NodeID, i
 	operation := control.PutIncarnation(node, incarnation)
 	for {
 		_, err := c.Commit(ctx, nil, operation)
-		if err == nil || !control.Sleep(ctx, time.Second) {
+		if err == nil || !interruptible.Sleep(ctx, time.Second) {
 			return
 		}
 		slog.Debug("cannot publish the incarnation", "error", err)

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -33,7 +34,7 @@ func (c *Client) WatchIsolation(hasManySilentServers func() bool) (checkIsolatio
 	c.goroutines.Go(func() {
 		// requestRevision is that of the latest request that was known at the previous check, or 0.
 		var requestRevision int64
-		for control.Sleep(c.Lifetime, isolationCheckInterval) {
+		for interruptible.Sleep(c.Lifetime, isolationCheckInterval) {
 			var isolation error
 			if *result.Load() != nil || hasManySilentServers() {
 				requestRevision, isolation = c.compareWithOtherProxies(c.Lifetime, requestRevision)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalogdb"
 )
@@ -18,7 +19,7 @@ func (c *Client) isCopyConfirmed(now ClockPair) bool {
 
 // runLeaseChecks calls checkLease once per LogPollInterval while the lease has not expired, until Close.
 func (c *Client) runLeaseChecks() {
-	for control.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
+	for interruptible.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
 		if c.LeaseEnd.Load().isAfter(c.ReadClocks(), 0) && c.GetClusterVersion().IsOperational() {
 			c.checkLease()
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -39,7 +40,7 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 		if err != nil {
 			slog.Debug("not following the lifecycle rules", "error", err) // synchronize warns of the same cause.
 		}
-		if !control.Sleep(ctx, delays.NextBackOff()) {
+		if !interruptible.Sleep(ctx, delays.NextBackOff()) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
 	"ecstore/internal/protocol"
@@ -34,7 +35,7 @@ func (c *Client) ReportReachability(name string, findUnreachable func(context.Co
 		}
 	}
 	c.goroutines.Go(func() {
-		for delay := time.Duration(0); control.Sleep(c.Lifetime, delay); delay = MinRetryDelay {
+		for delay := time.Duration(0); interruptible.Sleep(c.Lifetime, delay); delay = MinRetryDelay {
 			ctx, cancel := context.WithTimeout(c.Lifetime, reachabilityWatchDuration)
 			for range c.Etcd.Watch(ctx, control.ReachabilityRequestKey, clientv3.WithCreatedNotify()) {
 				answerRequest()

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/protocol"
 )
@@ -25,7 +26,7 @@ func (c *Client) ClaimFirstStart(ctx context.Context, node protocol.NodeID) (boo
 			return claimed, nil
 		}
 		slog.Warn("cannot claim the first start", "error", err)
-		if !control.Sleep(ctx, time.Second) {
+		if !interruptible.Sleep(ctx, time.Second) {
 			return false, errors.Join(err, ctx.Err())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/control/health"
@@ -24,7 +25,7 @@ const mapQueryCount = protocol.MaxUnavailableSlots + 1
 func (c *Client) FollowServers(servers *rpc.Client) {
 	c.servers = servers
 	c.goroutines.Go(func() {
-		for control.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
+		for interruptible.Sleep(c.Lifetime, catalogdb.LogPollInterval) {
 			if !c.HasLease() {
 				c.fetchNewerMap()
 			}

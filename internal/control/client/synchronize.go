@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
 )
@@ -54,7 +55,7 @@ func (c *Client) synchronize(mismatches chan<- error) {
 		if err != nil && err != errStateChanged && c.Lifetime.Err() == nil {
 			slog.Warn("not synchronized with the control plane", "error", err)
 		}
-		if !control.Sleep(c.Lifetime, delays.NextBackOff()) {
+		if !interruptible.Sleep(c.Lifetime, delays.NextBackOff()) {
 			return
 		}
 	}
@@ -245,7 +246,7 @@ func (c *Client) serveRefreshRequests(ctx context.Context, restartWatch func()) 
 		case <-c.refreshRequests:
 		}
 		version := c.GetMap().Version
-		if !control.Sleep(ctx, refreshDelay) {
+		if !interruptible.Sleep(ctx, refreshDelay) {
 			return
 		}
 		// A new map shows that the watch works, but only a load replaces a catalog that is not from etcd.

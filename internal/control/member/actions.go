@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/operator"
 )
@@ -21,7 +22,7 @@ func logActions(ctx context.Context, d control.Database) {
 				}
 			}
 		}
-		if !control.Sleep(ctx, time.Second) {
+		if !interruptible.Sleep(ctx, time.Second) {
 			return
 		}
 	}

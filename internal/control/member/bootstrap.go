@@ -29,6 +29,7 @@ import (
 	"go.uber.org/zap"
 
 	"ecstore/internal/base/fsutil"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 )
 
@@ -127,7 +128,7 @@ func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error)
 	for {
 		if isDecided, err := e.pollMembers(ctx); isDecided || err != nil {
 			return err
-		} else if !control.Sleep(ctx, bootstrapPollInterval) {
+		} else if !interruptible.Sleep(ctx, bootstrapPollInterval) {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/control/succession"
@@ -44,12 +45,12 @@ func (c *controller) run(ctx context.Context) {
 			if !errors.Is(err, control.ErrNotInitialized) && ctx.Err() == nil {
 				slog.Warn("membership step failed", "error", err)
 			}
-			if !control.Sleep(ctx, time.Second) {
+			if !interruptible.Sleep(ctx, time.Second) {
 				return
 			}
 			continue
 		}
-		control.Sleep(ctx, time.Duration(len(m.Nodes))*stepIntervalPerNode)
+		interruptible.Sleep(ctx, time.Duration(len(m.Nodes))*stepIntervalPerNode)
 		select {
 		case <-ctx.Done():
 			return
@@ -64,7 +65,7 @@ func forwardEvents(ctx context.Context, d control.Database, prefix string, event
 		for range d.Etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify()) {
 			control.Notify(events)
 		}
-		if !control.Sleep(ctx, time.Second) {
+		if !interruptible.Sleep(ctx, time.Second) {
 			return
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"ecstore/internal/control"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/catalogdb"
 )
@@ -23,7 +23,7 @@ func (s *Server) runKeyRemovals(ctx context.Context, log *mirror.Log) {
 			slog.Debug("removing the expired access keys failed and will be retried", "error", err)
 			delay = keyRemovalRetryDelay
 		}
-		if !control.Sleep(ctx, delay) {
+		if !interruptible.Sleep(ctx, delay) {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/mirror"
@@ -249,7 +250,7 @@ func (c *testCluster) startReporting() {
 }
 
 func (s *fakeServer) sendReports(ctx context.Context, client *client.Client) {
-	for control.Sleep(ctx, 50*time.Millisecond) {
+	for interruptible.Sleep(ctx, 50*time.Millisecond) {
 		m := client.GetMap()
 		id := m.FindNode(s.node.Name).ID
 		var joined, copied, clean []control.PartitionEpoch

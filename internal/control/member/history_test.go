@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalogdb"
@@ -357,7 +358,7 @@ func (h *historyTest) recoverCluster() {
 		require.NoError(h.t, h.control.Restore(ctx, h.lastBackup))
 	}
 	var resumeError error
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); control.Sleep(ctx, client.MinRetryDelay) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); interruptible.Sleep(ctx, client.MinRetryDelay) {
 		h.startServers(h.servers)
 		resumeError = h.resume(ctx, h.control, false)
 		if resumeError == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 )
 
@@ -33,7 +34,7 @@ func (h historyHash) isOutvoted(others []historyHash) bool {
 
 // runComparisons returns when ctx ends, or after it has found the database damaged.
 func (s *Server) runComparisons(ctx context.Context) {
-	for delay := minComparisonInterval; control.Sleep(ctx, delay); {
+	for delay := minComparisonInterval; interruptible.Sleep(ctx, delay); {
 		started := time.Now()
 		if err := s.compareWithPeers(ctx); err != nil {
 			s.verifier.recordVerdict(err)

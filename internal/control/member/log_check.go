@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/placement"
@@ -32,7 +33,7 @@ func (c *logConfirmation) addHeader(ctx context.Context, request any, _ *grpc.Un
 func (s *Server) runLogComparisons(ctx context.Context) {
 	var currentMap atomic.Pointer[placement.Map]
 	for refreshMap(ctx, s.local, &currentMap) != nil {
-		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
+		if !interruptible.Sleep(ctx, catalogdb.LogPollInterval) {
 			return
 		}
 	}
@@ -48,7 +49,7 @@ func (s *Server) runLogComparisons(ctx context.Context) {
 		if missingSequence > 0 || err == nil {
 			s.confirmation.Store(missingSequence == 0)
 		}
-		if !control.Sleep(ctx, catalogdb.LogPollInterval) {
+		if !interruptible.Sleep(ctx, catalogdb.LogPollInterval) {
 			return
 		}
 		_ = refreshMap(ctx, s.local, &currentMap) // The servers refuse a read with an outdated epoch.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/control/health"
@@ -52,7 +53,7 @@ func (m *monitor) run(ctx context.Context) {
 		clusterMap, err := m.ReadMap(ctx)
 		settings, settingsErr := m.ReadSettings(ctx)
 		if errors.Join(err, settingsErr) != nil {
-			control.Sleep(ctx, time.Second) // The controller logs the same error.
+			interruptible.Sleep(ctx, time.Second) // The controller logs the same error.
 			continue
 		}
 		minInterval := max(minProbeInterval, time.Duration(len(clusterMap.Nodes))*probeIntervalPerNode)
@@ -62,7 +63,7 @@ func (m *monitor) run(ctx context.Context) {
 			period = minInterval / 2
 		}
 		next := m.runRound(ctx, clusterMap, period)
-		control.Sleep(ctx, minInterval-period)
+		interruptible.Sleep(ctx, minInterval-period)
 		select {
 		case <-ctx.Done():
 		case <-changes:
@@ -114,7 +115,7 @@ const usageInterval = 30 * time.Second
 
 // refreshUsage keeps m.usage current until ctx ends. A failure clears it, so that no metric is older than one round.
 func (m *monitor) refreshUsage(ctx context.Context) {
-	for control.Sleep(ctx, usageInterval) {
+	for interruptible.Sleep(ctx, usageInterval) {
 		var report *usage.Report
 		if latest := m.latest.Load(); latest != nil {
 			report, _ = operator.CollectUsage(ctx, m.DB, m.prober, latest.cluster.Map)

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"ecstore/internal/control"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/operator"
 )
@@ -15,7 +15,7 @@ const quotaInterval = 5 * time.Second
 
 // runQuotas enforces the quotas of the buckets while the member leads, until ctx ends.
 func (s *Server) runQuotas(ctx context.Context, log *mirror.Log) {
-	for control.Sleep(ctx, quotaInterval) {
+	for interruptible.Sleep(ctx, quotaInterval) {
 		m := s.monitor.Load()
 		if m == nil || m.latest.Load() == nil {
 			continue

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"ecstore/internal/control"
+	"ecstore/internal/base/interruptible"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 func (s *Server) maintainSpace(ctx context.Context) {
 	server := s.etcd.Server
 	isLarge := func() bool { return server.Backend().Size() > server.Cfg.QuotaBackendBytes/4*3 }
-	for control.Sleep(ctx, spaceCheckInterval) {
+	for interruptible.Sleep(ctx, spaceCheckInterval) {
 		alarms := slices.DeleteFunc(server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool { return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE })
 		if len(alarms) == 0 && !isLarge() {
 			continue
@@ -40,7 +40,7 @@ func (s *Server) maintainSpace(ctx context.Context) {
 			}
 		}
 		slog.Warn("reclaiming space in the control database", "database_bytes", server.Backend().Size(), "alarm_count", len(alarms), "error", err)
-		control.Sleep(ctx, minReclaimInterval)
+		interruptible.Sleep(ctx, minReclaimInterval)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/base/security"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control"
@@ -31,7 +32,7 @@ func (o *Operator) QueryHealth(ctx context.Context, credentials *security.Creden
 		DialContext: (&net.Dialer{Timeout: control.RequestTimeout}).DialContext, TLSHandshakeTimeout: control.RequestTimeout}}
 	for {
 		answer, err := o.queryMembers(ctx, client, query)
-		if !errors.Is(err, ErrNotLeader) || !control.Sleep(ctx, memberRetryDelay) {
+		if !errors.Is(err, ErrNotLeader) || !interruptible.Sleep(ctx, memberRetryDelay) {
 			return answer, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
@@ -150,7 +151,7 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 	prober := NewOperatorProber(credentials)
 	defer prober.Close()
 	var errPrevious error
-	for deadline := time.Now().Add(lossTimeout); ; control.Sleep(ctx, memberRetryDelay) {
+	for deadline := time.Now().Add(lossTimeout); ; interruptible.Sleep(ctx, memberRetryDelay) {
 		cluster, err := o.QueryCluster(ctx, credentials)
 		if err != nil {
 			return err

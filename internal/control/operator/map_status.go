@@ -7,6 +7,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -112,7 +113,7 @@ func (c *MembershipChange) pollServer(ctx context.Context, node *placement.Node,
 		}
 		reply.status, reply.err = status, err
 		reply.isFollowing = err == nil && status.MembershipToken == c.token && status.MapVersion >= minVersion
-		if err != nil || reply.isFollowing || !control.Sleep(ctx, intervals.NextBackOff()) {
+		if err != nil || reply.isFollowing || !interruptible.Sleep(ctx, intervals.NextBackOff()) {
 			return reply
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control"
 )
 
@@ -123,7 +124,7 @@ func (o *Operator) changeMembers(ctx context.Context, change func(context.Contex
 	for deadline := time.Now().Add(memberChangeTimeout); ; {
 		if err := attemptChange(); err == nil {
 			return nil
-		} else if !isTransient(err) || time.Now().After(deadline) || !control.Sleep(ctx, memberRetryDelay) {
+		} else if !isTransient(err) || time.Now().After(deadline) || !interruptible.Sleep(ctx, memberRetryDelay) {
 			return o.WrapError(err)
 		}
 	}

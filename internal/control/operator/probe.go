@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/base/security"
 	"ecstore/internal/base/timeout"
 	"ecstore/internal/control"
@@ -64,7 +65,7 @@ func (p *Prober) ProbeInTurn(ctx context.Context, m *placement.Map, period time.
 	var pending sync.WaitGroup
 	for index, node := range health.ListNodes(m) {
 		if node.Condition != health.ConditionUnused {
-			control.Sleep(ctx, period*time.Duration(index)/time.Duration(len(m.Nodes))-time.Since(start))
+			interruptible.Sleep(ctx, period*time.Duration(index)/time.Duration(len(m.Nodes))-time.Since(start))
 			pending.Go(func() { probes[index].Report, probes[index].Err = fetchReport(ctx, client, m, &m.Nodes[index]) })
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ecstore/internal/base/interruptible"
 )
 
 // consumerInterval is the interval at which the stored cursors are listed. A listing asks every server.
@@ -67,7 +69,7 @@ func (s *Service) measureLag() (lag time.Duration) {
 // the metrics are served without authentication.
 func (s *Service) measureConsumers(ctx context.Context) {
 	defer s.metrics.consumerLags.Reset()
-	for sleep(ctx, consumerInterval) {
+	for interruptible.Sleep(ctx, consumerInterval) {
 		lags := map[[2]string]time.Duration{}
 		for _, bucket := range s.feeds.Load().buckets {
 			cursors, err := s.ListCursors(bucket.Feed.ID)

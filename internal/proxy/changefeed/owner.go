@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -165,7 +166,7 @@ func (o *owner) runRounds(ctx context.Context) (isOwner bool) {
 		if hasBacklog {
 			interval = minRoundInterval
 		}
-		if !sleep(ctx, interval-time.Since(started)) {
+		if !interruptible.Sleep(ctx, interval-time.Since(started)) {
 			return true
 		}
 	}

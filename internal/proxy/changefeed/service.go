@@ -156,12 +156,3 @@ func (s *Service) waitForFeeds(ctx context.Context, changes <-chan struct{}, exp
 	}
 	return false
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/s3api/feedapi"
@@ -291,7 +292,7 @@ func TestDamagedCursorIsRefused(t *testing.T) {
 // startWriter changes keys of every shard each second, until the test ends.
 func (f *fixture) startWriter(bucketName string) {
 	go func() {
-		for sleep(f.t.Context(), time.Second) {
+		for interruptible.Sleep(f.t.Context(), time.Second) {
 			f.putObjects(bucketName, generateKeys("t")[:80]...)
 		}
 	}()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"ecstore/internal/base/interruptible"
 )
 
 const (
@@ -59,7 +61,7 @@ func (s *shard) getCheckpoint(maxAge time.Duration) (*checkpoint, error) {
 func (s *shard) run(ctx context.Context) {
 	var seen *checkpoint
 	var unchangedSince time.Time
-	for delay := rand.N(maxStartDelay); sleep(ctx, delay); delay = watchInterval/2 + rand.N(watchInterval) {
+	for delay := rand.N(maxStartDelay); interruptible.Sleep(ctx, delay); delay = watchInterval/2 + rand.N(watchInterval) {
 		stored, err := s.getCheckpoint(0)
 		if err != nil {
 			s.logFailure(err)

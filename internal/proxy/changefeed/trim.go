@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 )
@@ -32,7 +33,7 @@ const (
 
 // runTrimmer deletes the segments that are older than their feed's retention, until ctx ends.
 func (o *owner) runTrimmer(ctx context.Context) {
-	for sweepTime := time.Now().Add(rand.N(collectionInterval - trimInterval)); sleep(ctx, trimInterval); {
+	for sweepTime := time.Now().Add(rand.N(collectionInterval - trimInterval)); interruptible.Sleep(ctx, trimInterval); {
 		// Both this time and that of a segment are the servers', so no single wrong clock shortens the retention.
 		now, err := o.service.Store.ReadClock(object.FormatFeedCheckpointKey(o.index))
 		if err != nil {
@@ -120,7 +121,7 @@ func (s *Service) runCollector(ctx context.Context) {
 		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
 		case <-ctx.Done():
 		}
-		if !sleep(ctx, collectionDelay) {
+		if !interruptible.Sleep(ctx, collectionDelay) {
 			return
 		}
 		if !s.Store.GetClusterVersion().IsOperational() {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/multipart"
@@ -17,12 +18,7 @@ const collectionInterval = time.Hour
 // RunCollector deletes abandoned uploads and orphans about once per collectionInterval until ctx ends. The
 // interval is randomized, so that proxies that start together do not scan together.
 func RunCollector(ctx context.Context, store object.Store, expiry *multipart.Expiry, logger *slog.Logger) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(collectionInterval/2 + rand.N(collectionInterval)):
-		}
+	for interruptible.Sleep(ctx, collectionInterval/2+rand.N(collectionInterval)) {
 		if !store.GetClusterVersion().IsOperational() {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol/history"
@@ -63,13 +64,8 @@ func NewService(config Config) *Service {
 
 // Run returns when ctx has ended.
 func (s *Service) Run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pollInterval/2 + rand.N(pollInterval)):
-			s.RunDuePasses(ctx)
-		}
+	for interruptible.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
+		s.RunDuePasses(ctx)
 	}
 }
 

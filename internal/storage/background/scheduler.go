@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/protocol"
 )
 
@@ -139,8 +140,8 @@ type Grant struct {
 func (s *Scheduler) Acquire(ctx context.Context, task Task) (*Grant, error) {
 	// After a start, both compete for the processors. A long catch-up loses its precedence.
 	for task.Class == ClassRepair && time.Since(s.started) < catchUpPrecedenceDeadlines*s.timing.Deadline && s.semaphores[ClassCatchUp].isExhausted() {
-		if err := waitForDelay(ctx, s.timing.GetRecoveryInterval()); err != nil {
-			return nil, err
+		if !interruptible.Sleep(ctx, s.timing.GetRecoveryInterval()) {
+			return nil, ctx.Err()
 		}
 	}
 	policy, semaphore := &policies[task.Class], &s.semaphores[task.Class]
@@ -149,20 +150,12 @@ func (s *Scheduler) Acquire(ctx context.Context, task Task) (*Grant, error) {
 		return nil, err
 	}
 	if delay := s.congestion.getDelay(time.Now()); policy.backsOff && delay > 0 {
-		if err := waitForDelay(ctx, delay); err != nil {
+		if !interruptible.Sleep(ctx, delay) {
 			semaphore.release(weight)
-			return nil, err
+			return nil, ctx.Err()
 		}
 	}
 	return &Grant{s, task, weight, time.Now()}, nil
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // GetDuration returns how long the task has run, without its waits in ChargeBytes.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/tools/bench/faults"
 	"ecstore/internal/tools/bench/history"
 	"ecstore/internal/tools/clusterfile"
@@ -78,10 +79,7 @@ func (r *faultRunner) startFault(ctx context.Context, fault faults.Fault) error 
 	r.state = faultState{Kind: fault.Kind, Servers: fault.IDs, Phase: "active"}
 	r.running.Go(func() {
 		finish := injector.Start(ctx, io.Discard)
-		select {
-		case <-time.After(fault.Duration):
-		case <-ctx.Done():
-		}
+		interruptible.Sleep(ctx, fault.Duration)
 		r.setPhase("recovering", nil)
 		finish()
 		r.setPhase("ended", injector.Summarize(log.IterateFrom(0), 0).Errors)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
 	"ecstore/internal/tools/feedclient"
@@ -69,10 +70,7 @@ func (j *Job) Run(ctx context.Context) error {
 
 // restartAtOldest first waits until the feed has moved its oldest event past a new gap.
 func (j *Job) restartAtOldest(ctx context.Context, reportFailure func(error)) error {
-	select {
-	case <-time.After(time.Second):
-	case <-ctx.Done():
-	}
+	interruptible.Sleep(ctx, time.Second)
 	return feedclient.RetryTransient(ctx, reportFailure, "store the cursor", func() error { return j.Feed.StoreCursor(ctx, j.Target, feedapi.CursorOldest) })
 }
 

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
 	"ecstore/internal/tools/bucketcopy"
@@ -228,7 +229,7 @@ func (r *Replicator) getCheckpoint() *checkpoint {
 
 // storeCheckpoints continues while the source cannot store them, because they only save work after a crash.
 func (r *Replicator) storeCheckpoints(ctx context.Context, target time.Time) error {
-	for sleep(ctx, checkpointInterval) {
+	for interruptible.Sleep(ctx, checkpointInterval) {
 		current := r.getCheckpoint()
 		// A failback deletes the cursor, and this run must not bring it back.
 		stored, err := r.Source.loadCheckpoint(ctx, r.cursorName)
@@ -260,7 +261,7 @@ func describeCompletion(current *checkpoint) error {
 
 // superviseDestination does not stop the objects for a setting that the destination refuses.
 func (r *Replicator) superviseDestination(ctx context.Context) error {
-	for sleep(ctx, supervisionInterval) {
+	for interruptible.Sleep(ctx, supervisionInterval) {
 		attemptCtx, cancel := context.WithTimeout(ctx, time.Minute)
 		err := r.checkDirection(attemptCtx, false)
 		if err != nil && !isTransient(err) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/tools/bucketcopy"
 )
@@ -26,7 +27,7 @@ func (r *Replicator) runWorker(ctx context.Context, job *bucketcopy.Job, q *queu
 			r.failureCount.Add(1)
 			r.keyWarnings.Do(func() { r.Logger.Warn("a key has failed and will be retried", "key", t.key, "error", err) })
 			// The worker waits, and not only the key, so that an outage does not turn the whole queue into requests.
-			sleep(ctx, 50*time.Millisecond<<min(t.failureCount, 4))
+			interruptible.Sleep(ctx, 50*time.Millisecond<<min(t.failureCount, 4))
 		}
 		q.finishTask(t, err == nil)
 	}
@@ -81,13 +82,4 @@ func (r *recentStamps) setStamp(key string, copied stamp.Stamp) {
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	slot.key, slot.stamp = key, copied
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/interruptible"
 )
 
 // action begins and ends one fault on one process. After end, the process serves again.
@@ -67,7 +68,7 @@ func (i *Injector) runFault(loadCtx context.Context, spec Fault, t *target, rand
 	if copying.Error != "" {
 		return copying
 	}
-	sleepUnlessCancelled(loadCtx, spec.Duration)
+	interruptible.Sleep(loadCtx, spec.Duration)
 	spec.Duration = 0
 	restoring := i.performAction(loadCtx, &spec, t, newAction(&spec, t, random))
 	copying.impairedUntil = restoring.Began
@@ -82,7 +83,7 @@ func (i *Injector) performAction(loadCtx context.Context, spec *Fault, t *target
 	err := steps.begin()
 	event.Applied = i.readClock()
 	if err == nil {
-		sleepUnlessCancelled(loadCtx, spec.Duration)
+		interruptible.Sleep(loadCtx, spec.Duration)
 	}
 	event.Ending = i.readClock()
 	// The end step runs even after an error, so that no process stays paused or stopped.

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/protocol"
 	"ecstore/internal/rpc"
 	"ecstore/internal/tools/bench/workload"
@@ -84,7 +85,7 @@ func (a *Audit) awaitConvergence(ctx context.Context, clusterPath string, datase
 			return err
 		}
 		err = a.checkLimits()
-		if err == nil || time.Now().After(deadline) || !sleepUnlessCancelled(ctx, auditRetryInterval) {
+		if err == nil || time.Now().After(deadline) || !interruptible.Sleep(ctx, auditRetryInterval) {
 			return err
 		}
 	}

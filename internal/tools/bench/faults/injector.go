@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/tools/bench/history"
 	"ecstore/internal/tools/bench/workload"
 	"ecstore/internal/tools/clusterfile"
@@ -207,7 +208,7 @@ func (i *Injector) Start(ctx context.Context, progress io.Writer) (finish func()
 			return
 		}
 		// After a failed recovery, further faults could exceed the limits on data loss.
-		for sleepUnlessCancelled(loadCtx, time.Second) && !slices.ContainsFunc(i.classifier.events, func(event *Event) bool { return event.Error != "" }) {
+		for interruptible.Sleep(loadCtx, time.Second) && !slices.ContainsFunc(i.classifier.events, func(event *Event) bool { return event.Error != "" }) {
 			i.runScript(ctx, loadCtx, generateEpisode(i.cluster, i.randomKinds, i.random))
 		}
 	})
@@ -224,7 +225,7 @@ func (i *Injector) runScript(ctx, loadCtx context.Context, script []Fault) {
 		for _, id := range scripted.IDs {
 			random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
 			running.Go(func() {
-				if !sleepUnlessCancelled(loadCtx, scripted.At) {
+				if !interruptible.Sleep(loadCtx, scripted.At) {
 					return
 				}
 				i.activeCount.Add(1)

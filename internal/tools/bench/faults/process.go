@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/tools/clusterfile"
 )
 
@@ -194,18 +195,8 @@ func waitUntil(ctx context.Context, timeout, interval time.Duration, isDone func
 		if done, err := isDone(ctx); done || err != nil {
 			return err
 		}
-		if !sleepUnlessCancelled(ctx, interval) {
+		if !interruptible.Sleep(ctx, interval) {
 			return context.Cause(ctx)
 		}
-	}
-}
-
-// sleepUnlessCancelled returns false if ctx ended first.
-func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
 	}
 }

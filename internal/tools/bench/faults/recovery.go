@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/tools/clusterfile"
 )
 
@@ -46,7 +47,7 @@ func (i *Injector) awaitRecovery(ctx context.Context, event *Event, t *target) {
 		if i.activeCount.Load() > 0 {
 			deadline = time.Now().Add(i.options.RecoveryTimeout)
 		}
-		if time.Now().After(deadline) || !sleepUnlessCancelled(ctx, statusPollInterval) {
+		if time.Now().After(deadline) || !interruptible.Sleep(ctx, statusPollInterval) {
 			event.setError(fmt.Errorf("no full redundancy after %.0f s: %w", time.Duration(i.readClock()-event.Ending).Seconds(), err))
 			return
 		}
