@@ -31,12 +31,17 @@ func TestFullDisksRefuseOnlyPuts(t *testing.T) {
 	f.requireStatus(http.StatusNoContent, f.sendSigned(http.MethodDelete, target, ""))
 }
 
-func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
+func newVersionedCapacityFixture(t *testing.T) (*fixture, *storagetest.Cluster) {
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)
 	f := newFixture(t, func(config *s3.Config) {
 		config.Store, config.VersioningDelay = newProxy(cluster, time.Now), time.Nanosecond
 	})
 	f.requireStatus(http.StatusOK, f.sendVersioning("Enabled"))
+	return f, cluster
+}
+
+func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
+	f, cluster := newVersionedCapacityFixture(t)
 	older := f.changeKey("PUT", "tile", "1")
 	f.changeKey("PUT", "tile", "22")
 	for _, node := range cluster.Nodes {
@@ -46,4 +51,23 @@ func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
 	f.requireError(http.StatusInsufficientStorage, "InsufficientStorage", f.sendSigned(http.MethodDelete, "/tiles/tile", ""))
 	f.changeKey("DELETE", "tile?versionId="+older, "")
 	require.Equal(t, "tile:2*", f.listVersions("", 10))
+}
+
+func TestFullDisksAcceptTheDeletionOfACurrentVersion(t *testing.T) {
+	f, cluster := newVersionedCapacityFixture(t)
+	sole, kept, marker := f.changeKey("PUT", "sole", "1"), f.changeKey("PUT", "marked", "1"), f.changeKey("DELETE", "marked", "")
+	for _, node := range cluster.Nodes {
+		// A store that PUTs have filled still has its reserve.
+		for availableBytes := uint64(256 << 20); node.GetStore().CheckWrites() == nil; availableBytes -= 1 << 20 {
+			node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 30})
+		}
+	}
+	f.requireError(http.StatusInsufficientStorage, "InsufficientStorage", f.sendSigned(http.MethodDelete, "/tiles/sole", ""))
+	f.changeKey("DELETE", "sole?versionId="+sole, "")
+
+	// The preceding version cannot be copied to the head. Its own deletion finishes that of the marker.
+	f.requireError(http.StatusServiceUnavailable, "ServiceUnavailable", f.sendSigned(http.MethodDelete, "/tiles/marked?versionId="+marker, ""))
+	require.Equal(t, "1", f.sendSigned(http.MethodGet, "/tiles/marked?versionId="+kept, "").body)
+	f.changeKey("DELETE", "marked?versionId="+kept, "")
+	require.Empty(t, f.listVersions("", 10))
 }

@@ -43,7 +43,7 @@ func classifyError(err error) *s3err.Error {
 	}
 	switch {
 	case errors.Is(err, object.ErrNoSpace):
-		return &s3err.Error{Code: s3err.InsufficientStorage, Message: "the storage servers have no free disk space or have reached their key limit; delete objects or add servers"}
+		return &s3err.Error{Code: s3err.InsufficientStorage, Message: "the storage servers have no free disk space or have reached their key limit; delete objects, by their version IDs in a versioned bucket, or add servers"}
 	case errors.Is(err, object.ErrOverloaded):
 		return errSlowDown
 	case errors.Is(err, object.ErrUndecided):

@@ -128,6 +128,13 @@ func TestPausedUploadSurvivesCompaction(t *testing.T) {
 	requireVersion(t, s, "slow", 1, 3000)
 }
 
+func TestFragmentOfOneRecordCannotBeLinked(t *testing.T) {
+	s := openStore(t, newTestOptions(vfs.NewMem()))
+	writeVersion(t, s, "source", 1, 100)
+	sources := []protocol.Source{{Key: "source", Version: newVersionID(1)}}
+	require.ErrorContains(t, s.Apply("key", testPartition, newLand(2, 0), &protocol.Upload{Sources: sources}), "is one record")
+}
+
 func TestCompositionOutlivesItsParts(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	s := openStore(t, newTestOptions(fileSystem))

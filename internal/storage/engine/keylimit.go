@@ -14,7 +14,7 @@ const TableBytesPerKey = statelog.TableBytesPerKey
 
 const (
 	// Changes other than lands may exceed Options.MaxKeyCount by 1/keySlackDivisor of it, so that a store at its limit
-	// still accepts tombstones. The keys of multipart uploads, which may overwrite an object, get as much again.
+	// still accepts tombstones and deletion records. The keys of multipart uploads, which may overwrite an object, get as much again.
 	keySlackDivisor = 32
 	// catalogKeyAllowance is the number of records of the catalog beyond that, so that a store at its limit still accepts a revocation.
 	catalogKeyAllowance = 1 << 16
@@ -37,6 +37,9 @@ func (s *Store) refuseExcessKeys(operations []*operation) {
 		limit := maxKeyCount
 		switch o.Mutation.Kind {
 		case protocol.MutationLand:
+			if o.mayLandDeletionRecord() {
+				limit += maxKeyCount / keySlackDivisor
+			}
 		case protocol.MutationConfirm, protocol.MutationDropFragment, protocol.MutationForget, protocol.MutationMarkDamaged:
 			continue
 		default:

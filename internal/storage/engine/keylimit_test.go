@@ -59,6 +59,21 @@ func TestUploadsHaveAnAllowanceBeyondTheKeyLimit(t *testing.T) {
 	require.ErrorIs(t, landInPieces(s, object.PartNamespace+"key1", 4, 100, MaxPieceBytes), ErrNoSpace)
 }
 
+func TestDeletionRecordsHaveAnAllowanceBeyondTheKeyLimit(t *testing.T) {
+	options := newTestOptions(faultfs.New())
+	options.MaxKeyCount = keySlackDivisor
+	s := openStore(t, options)
+	for index := range keySlackDivisor {
+		writeVersion(t, s, fmt.Sprint("key", index), 1, 1)
+	}
+	landEntry := func(key string, size int) error {
+		return s.Apply(object.FormatEntryKey(key, object.HistoryID{}), 0, newLand(2, 0), &protocol.Upload{Data: make([]byte, size)})
+	}
+	require.ErrorIs(t, landEntry("key0", 100), ErrNoSpace)
+	require.NoError(t, landEntry("key0", 0))
+	require.ErrorIs(t, landEntry("key1", 0), ErrNoSpace)
+}
+
 func TestCatalogHasAnAllowanceBeyondTheKeyLimit(t *testing.T) {
 	options := newTestOptions(faultfs.New())
 	options.MaxKeyCount = 1
