@@ -208,7 +208,7 @@ func (s *Server) copyBytes(r *request, source copySource, options copyOptions, o
 		if err != nil {
 			return err
 		}
-		r.addVersionID(stored.GetEnvelope().HistoryID)
+		r.addWrittenVersionID(stored.GetEnvelope().HistoryID)
 		return r.sendCopyResult("CopyObjectResult", &stored)
 	})
 }

@@ -65,7 +65,7 @@ func (s *Server) restoreVersion(r *request, source copySource) error {
 	if err := s.retainBucket(r.bucket); err != nil {
 		return err
 	}
-	r.addVersionID(stored.GetEnvelope().HistoryID)
+	r.addWrittenVersionID(stored.GetEnvelope().HistoryID)
 	return r.sendCopyResult("CopyObjectResult", &stored)
 }
 

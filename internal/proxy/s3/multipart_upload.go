@@ -146,7 +146,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.addVersionID(attributes.Envelope.HistoryID)
+	r.addWrittenVersionID(attributes.Envelope.HistoryID)
 	scheme := "http://"
 	if s.config.TLS != nil {
 		scheme = "https://"

@@ -34,7 +34,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.addVersionID(info.GetEnvelope().HistoryID)
+	r.addWrittenVersionID(info.GetEnvelope().HistoryID)
 	if r.bucket.Lifecycle != "" {
 		headers.LastModified = metadata.GetDate(info.Headers)
 		decodedTags, _ := metadata.DecodeTags(tags) // extractRegisters has encoded them.

@@ -84,6 +84,13 @@ func (r *request) addVersionID(id object.HistoryID) {
 	}
 }
 
+// addWrittenVersionID omits the header for the null version that a suspended bucket writes, as AWS does.
+func (r *request) addWrittenVersionID(id object.HistoryID) {
+	if !id.IsNull() {
+		r.addVersionID(id)
+	}
+}
+
 // describeRead adds the headers about the version that a read in a versioned bucket has found, and returns the error for the client.
 func (r *request) describeRead(result *object.Object, err error) error {
 	if err == nil {
