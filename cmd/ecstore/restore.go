@@ -43,7 +43,7 @@ or a delete marker. No version is removed, so a run can be repeated, and undone 
 	command.Flags().StringVar(&timeText, "time", "", "an RFC 3339 `TIME` such as 2027-01-10T09:00:00Z, or a duration before now such as 90m (required)")
 	command.Flags().BoolVar(&job.IsDryRun, "dry-run", false, "print each change instead of making it")
 	command.Flags().BoolVar(&job.DeletesNewer, "delete-newer", false, "also delete the keys that have no version from TIME")
-	command.Flags().IntVar(&job.Concurrency, "concurrency", 256, "keys in progress at once")
+	command.Flags().IntVar(&job.Concurrency, "concurrency", 1024, "keys in progress at once")
 	return command
 }
 

@@ -24,7 +24,10 @@ import (
 const (
 	// maxRunningListings bounds the memory of replies, and the scans queued on each server.
 	maxRunningListings = 16
-	// maxWaitingListings bounds the queue for them.
+	// A lookup is a listing of up to maxLookupLimit entries in one partition, such as the search for a version of one key.
+	// It costs about as much as a read, so the limit of the listings would make it the bottleneck of its request.
+	maxLookupLimit, maxRunningLookups = 16, 128
+	// maxWaitingListings bounds the queue of the listings, and that of the lookups.
 	maxWaitingListings = 1024
 	// maxConcurrentResolutions bounds the reads of undecided keys in one listing.
 	maxConcurrentResolutions = 32
@@ -38,6 +41,7 @@ type Lister struct {
 	cluster    *coordinator.Cluster
 	readObject func(object.GetRequest) (object.Object, error)
 	running    *admission.Semaphore
+	lookups    *admission.Semaphore
 	// targetDuration and receivedBytes, which counts all replies, determine the capacity of running.
 	targetDuration time.Duration
 	receivedBytes  atomic.Int64
@@ -56,7 +60,10 @@ func (l *Lister) recordQuorumTime(duration time.Duration) {
 func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) (object.Object, error)) *Lister {
 	policy := admission.Policy{Target: cluster.GetTiming().Deadline, MaxLength: maxWaitingListings}
 	running := admission.NewSemaphore(admission.Config{Policy: policy, Capacity: initialRunningListings})
-	return &Lister{cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, running: running, targetDuration: cluster.GetTiming().Deadline / targetsPerDeadline}
+	return &Lister{
+		cluster: cluster, readObject: readObject, spareBytes: spareReplyBytes, targetDuration: cluster.GetTiming().Deadline / targetsPerDeadline,
+		running: running, lookups: admission.NewSemaphore(admission.Config{Policy: policy, Capacity: maxRunningLookups}),
+	}
 }
 
 // List has the meaning of object.Store.List, except that it may fail with a protocol.Refusal. A
@@ -65,14 +72,20 @@ func NewLister(cluster *coordinator.Cluster, readObject func(object.GetRequest) 
 func (l *Lister) List(request object.ListRequest) (object.ListPage, error) {
 	deadline := l.cluster.GetTiming().Deadline
 	permit := admission.Request{Tenant: object.GetTenant(request.Prefix), Priority: admission.PriorityListing, Deadline: time.Now().Add(deadline)}
-	if l.running.Acquire(permit) != nil {
+	semaphore := l.running
+	if request.Limit <= maxLookupLimit && object.SharesPlacementKey(request.Prefix) {
+		semaphore = l.lookups
+	}
+	if semaphore.Acquire(permit) != nil {
 		return object.ListPage{}, object.ErrOverloaded
 	}
-	start, startLimit, startBytes := time.Now(), l.running.GetCapacity(), l.receivedBytes.Load()
-	defer func() {
-		l.running.SetCapacity(l.chooseRunningLimit(startLimit, time.Since(start), l.receivedBytes.Load()-startBytes))
-		l.running.Release(permit)
-	}()
+	defer semaphore.Release(permit)
+	if semaphore == l.running {
+		start, startLimit, startBytes := time.Now(), l.running.GetCapacity(), l.receivedBytes.Load()
+		defer func() {
+			l.running.SetCapacity(l.chooseRunningLimit(startLimit, time.Since(start), l.receivedBytes.Load()-startBytes))
+		}()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), deadline)
 	defer cancel()
 
