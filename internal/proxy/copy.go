@@ -37,6 +37,9 @@ func (p *copyPolicy) observeRead(call *readCall) {
 	}
 }
 
+// mayHaveCopy excludes the noncurrent versions, which are read too rarely to be worth the space of a whole copy.
+func mayHaveCopy(key string) bool { return !object.IsEntryKey(key) }
+
 // maySendCopy reports whether the version of marker gets a whole copy now. A long one is a burden for a link that is slow already.
 func (p *Proxy) maySendCopy(marker *protocol.Marker) bool {
 	return marker.AllowsCopy() && (marker.Size <= protocol.MaxShortCopySize || p.usesFormat4() && !p.lanes.isSaturated() && !p.cluster.HasSlowPieces())
@@ -44,6 +47,9 @@ func (p *Proxy) maySendCopy(marker *protocol.Marker) bool {
 
 // restoreCopy sends data, the verified result of call, to a copy slot that has asked for it.
 func (p *Proxy) restoreCopy(call *readCall, data []byte) {
+	if !mayHaveCopy(call.read.Key) {
+		return
+	}
 	request := call.read.BuildCopyLand()
 	if request == nil || !p.maySendCopy(call.read.Result().Marker) {
 		return

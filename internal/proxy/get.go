@@ -86,7 +86,7 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	call.read.cluster, call.read.sink = p.cluster, &call.Sink
 
 	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
-	options.ExpectsCopy = p.getCopyPolicy(request).expectsCopy()
+	options.ExpectsCopy = mayHaveCopy(request.Key) && p.getCopyPolicy(request).expectsCopy()
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		if !request.BypassesCache {
@@ -120,7 +120,7 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 	state := call.read.Result()
 	if err == nil {
 		streak.observeRead(state.ID.Version != call.cachedVersion && !call.read.HasAgreement() || call.read.GetVersionCount() > 1)
-		if !request.MetadataOnly {
+		if !request.MetadataOnly && mayHaveCopy(request.Key) {
 			p.getCopyPolicy(request).observeRead(call)
 		}
 		p.cache.validate(request.Key, call.entry, state)

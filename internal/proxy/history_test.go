@@ -90,6 +90,20 @@ func TestVersionsOfEverySizeSurviveReplacementAndPromotion(t *testing.T) {
 	}
 }
 
+func TestReadsOfNoncurrentVersionsNeitherStoreNorExpectWholeCopies(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const key = "b/tile"
+		f, body := newCopyFixture(t), generateBody(5000)
+		id := requireVersion(t, f.Proxy, key, body)
+		requireVersion(t, f.Proxy, key, nil)
+		for range 1000 {
+			checkVersion(t, f.Proxy, key, id, body)
+		}
+		f.waitForCopy(object.FormatEntryKey(key, id), false)
+		require.Zero(t, f.copies.missRate.getMean())
+	})
+}
+
 func TestOverwriteOfALargeObjectCopiesNoBytes(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		p, cluster := newSmallProxy(t, t.TempDir())

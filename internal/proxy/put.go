@@ -246,7 +246,7 @@ func (p *Proxy) executeWrite(call *writeCall, key string, client object.Client, 
 		}
 	}
 	call.isExecuted, options.Origin = true, p.getOrigin(client)
-	options.StoresCopy = options.Placements == nil && p.maySendCopy(options.Marker) && !object.IsEntryKey(key)
+	options.StoresCopy = options.Placements == nil && p.maySendCopy(options.Marker) && mayHaveCopy(key)
 	var write interface {
 		change.Change
 		GetInsufficientLanding() quorum.Placements
