@@ -52,6 +52,8 @@ func TestGenerateArchive(t *testing.T) {
 	g.CopyRunToken = sendCopyRunRequest(t, cluster, http.MethodPost)
 	g.storeFeedCursor(cluster)
 	g.withdrawAccess(cluster)
+	g.createVersionedBucket(cluster)
+	g.writeVersions("checkpointed/")
 	// The moves to a new server leave votes on the holders, and further epochs in the map.
 	cluster.RunCommand("dev", "add-node")
 	cluster.Reload()
@@ -67,6 +69,8 @@ func TestGenerateArchive(t *testing.T) {
 	g.settleFailedDelete(cluster, "log/settled")
 	g.putConcurrently("loaded/")
 	g.writeObjects("log/")
+	g.writeVersions("log/")
+	g.setHistoryInterval()
 	g.putObject("later/overwritten", 3000)
 	g.putTag("later/tagged")
 	g.deleteObject("later/deleted")

@@ -35,6 +35,8 @@ type manifest struct {
 	CopyRunToken string
 	// FeedCursor is stored as feedCursorName in the feed of the bucket, from version 4.
 	FeedCursor string
+	// Versioned exists from version 4.
+	Versioned *versionedManifest
 }
 
 // expectedObject has the body of generateBody(Seed, Size).

@@ -107,6 +107,9 @@ func TestClusterServesEveryObject(t *testing.T) {
 		if expected.FeedCursor != "" {
 			requireFeed(t, cluster, &expected)
 		}
+		if expected.Versioned != nil {
+			requireVersionedBucket(t, cluster, expected.Versioned)
+		}
 		for key, status := range map[string]int{publicPrefix + "tile": http.StatusOK, "later/tagged": http.StatusForbidden} {
 			response, err := http.Head(cluster.Endpoints[0] + "/" + bucket + "/" + key)
 			require.NoError(t, err)
@@ -125,6 +128,9 @@ func TestClusterServesEveryObject(t *testing.T) {
 		// Without four servers the reads decode parity, which pins the coding matrix.
 		cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3")
 		requireObjects(t, client, &expected)
+		if expected.Versioned != nil {
+			requireVersions(t, client, expected.Versioned)
+		}
 		requireUsage(t, cluster, &expected, usage.Bucket{})
 		requireVersion2Features(t, client, &expected)
 	})
@@ -166,10 +172,9 @@ func requireUsage(t *testing.T, cluster *devclustertest.Cluster, expected *manif
 func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {
 	for key, object := range expected.Objects {
 		output := requireBody(t, client, key, generateBody(object.Seed, object.Size))
-		header := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
 		require.Equal(t, object, &expectedObject{
 			Seed: object.Seed, Size: object.Size, ETag: *output.ETag, ContentType: *output.ContentType,
-			Tags: header.Get("X-Ecstore-Tagging"), LastModifiedUnixSeconds: output.LastModified.Unix(),
+			Tags: getTagging(output), LastModifiedUnixSeconds: output.LastModified.Unix(),
 			IsDateAmbiguous: isDateAmbiguous(t, client, key, output.LastModified),
 		}, "key=%q", key)
 	}
@@ -184,6 +189,10 @@ func requireObjects(t *testing.T, client *s3.Client, expected *manifest) {
 		listedKeys = append(listedKeys, *entry.Key)
 	}
 	require.Equal(t, slices.Sorted(maps.Keys(expected.Objects)), listedKeys)
+}
+
+func getTagging(output *s3.GetObjectOutput) string {
+	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header.Get("X-Ecstore-Tagging")
 }
 
 func isDateAmbiguous(t *testing.T, client *s3.Client, key string, lastModified *time.Time) bool {

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster/devclustertest"
@@ -31,8 +33,13 @@ const (
 
 // sendCopyRunRequest returns the token of the newest copy run of the bucket. The method POST first starts another run.
 func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method string) (token string) {
+	return sendSigned(t, cluster, method, bucket+"?x-ecstore-copy-run", nil).Get(copyRunHeader)
+}
+
+// sendSigned requires the status 200, and returns the headers of the response.
+func sendSigned(t *testing.T, cluster *devclustertest.Cluster, method, target string, body []byte) http.Header {
 	const payloadHash = "UNSIGNED-PAYLOAD"
-	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Endpoints[0]+"/"+bucket+"?x-ecstore-copy-run", nil)
+	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Endpoints[0]+"/"+target, bytes.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	options := cluster.NewS3Client(0).Options()
@@ -43,7 +50,7 @@ func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method st
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusOK, response.StatusCode)
-	return response.Header.Get(copyRunHeader)
+	return response.Header
 }
 
 // settleFailedDelete replaces an object conditionally after a DELETE has failed with only its reservation, which stores a write watermark.
@@ -76,6 +83,8 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 			"stored time":     id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
 			"lineage":         dateWriter>>63 != 0,
 			"write watermark": consensus != nil && !consensus.WriteWatermark.IsZero(),
+			"entry":           object.IsEntryKey(item.Key) && !item.State.State.IsHidden(),
+			"deletion record": item.State.State.GetEnvelope().IsDeletionRecord,
 		} {
 			if isPresent && strings.Contains(item.Key, "checkpointed/") {
 				found[element+" behind a checkpoint"] = true
@@ -85,7 +94,7 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 		}
 	}
 	require.NoError(t, iterator.Close())
-	require.Len(t, found, 6, "%v", found)
+	require.Len(t, found, 10, "%v", found)
 }
 
 func TestVersion4ArchiveHasRecordsInBothTiers(t *testing.T) {
