@@ -68,6 +68,22 @@ These runs lasted 3 to 6 s, and preceded the last two rules of the table above.
 | Beside 32 clients that write 2 MB objects | | 10.6 | 14.6 |
 | 112,000 operations/s on 12 keys; one run of an earlier build | | | 11.5, with 83% of the reads in the round of another |
 
+The final code then alternated three times with the code before it, on a quiet host. **The ranges overlap, so these runs prove no gain in a flood on 32 cores.**
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 20,000 GETs beside 70,000 offered PUTs a second for 9 s; 2.3 ms alone | GET p99, ms | 199, 37, 27 | 36, 46, 15 |
+| | PUTs a second | 26,100, 25,600, 30,500 | 33,300, 31,600, 26,000 |
+| | Median time of a 503, ms | 1.1, 0.5, 0.5 | 1.4, 87, 0.5 |
+| 50,000 GETs beside 35,000 PUTs a second for 5 s | GET p99, ms | 30, 59, 28 | 19, 21, 34 |
+| | PUTs a second | 25,400, 31,500, 34,100 | 34,100, 34,100, 30,300 |
+
+Single runs of the final code gave these figures:
+
+- Beside 140,000 offered tag updates a second, viewers had a p99 of 33 ms, and 41,500 updates a second were served.
+- Beside 32 clients that write 2 MB objects, `atlas` had a GET p99 of 6.4 ms against 4.9. The 14.6 above had a share for bulk work that followed the viewers' peak rate.
+- **`atlas` at 90,000/s, tripled for 3 s with two retries, still had a p99 above 1 s six seconds later.** The generator shared the processors and sent 1.5 s late. The old code was not run, and neither was `scripts/sweep-bursts`.
+
 ### Where viewers wait in a flood
 
 A histogram in the proxy gave a median of 1.5 to 2 ms and a p99 of 5.5 to 10 ms. The generator saw 10 to 17 ms. About 1% of the reads had hedged, and they were half or more of the slowest percent: a tenth of the routes had one server marked as slow.
@@ -80,4 +96,4 @@ The first second has 40 to 90 ms with any limit, while 4,096 connections open. A
 | A low target of 3.5 ms instead of 2, in a run that was mostly a trial | 34,800 | 22 to 27 |
 | Sweeps at most 0.4 ms apart | 35,800 | 14 to 38 |
 
-**Twice the viewers' p99 is still missed,** by a factor of about two in a steady flood. The flood's connections also open so slowly that it first looks like a load that may fit, and often gets a trial.
+**Twice the viewers' p99 is still missed:** a steady flood gives them 7 to 17 ms, against 2.3 alone. The flood's connections also open so slowly that it first looks like a load that may fit, and often gets a trial.
