@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/audit"
+	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/client"
 	"ecstore/internal/control/nodeid"
 	"ecstore/internal/control/succession"
@@ -145,7 +146,8 @@ func (s *storageServer) serveBoot(parent context.Context) error {
 	}
 	server.RegisterHandler(wire.MessageVote, &succession.Acceptor{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
 	server.RegisterHandler(wire.MessageReserveNodeIDs, &nodeid.Registry{GetMap: s.control.GetMap, GetRecord: store.GetRecord, PutRecord: putRecord})
-	expiry := service.NewExpiry(client.RuleSource{Client: s.control, Log: openCatalogLog(rpcClient, s.control.GetMap, s.credentials)})
+	getLog := sync.OnceValue(func() *mirror.Log { return openCatalogLog(rpcClient, s.control.GetMap, s.credentials) })
+	expiry := service.NewExpiry(client.RuleSource{Client: s.control, GetLog: getLog})
 	expiry.AuditLogger = audit.NewLogger(s.logger, s.hasAuditLog)
 	s.metrics.MustRegister(expiry)
 	defer s.metrics.Unregister(expiry)

@@ -49,7 +49,8 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 // RuleSource gives a storage server the lifecycle rules by which it may delete objects.
 type RuleSource struct {
 	*Client
-	Log *mirror.Log
+	// GetLog is called only for a bucket with rules, so that other servers need not hold the memory of a log's store.
+	GetLog func() *mirror.Log
 }
 
 // ReadCurrentBucket returns a bucket with rules only if the control plane is known to be current: it belongs
@@ -62,7 +63,7 @@ func (s RuleSource) ReadCurrentBucket(ctx context.Context, name string) (*catalo
 	if identity, err := s.ReadIdentity(ctx); err != nil || identity.ClusterID != s.GetMap().ClusterID {
 		return nil, cmp.Or(err, control.ErrClusterMismatch)
 	}
-	if _, err := s.CheckLogEnd(ctx, s.Log); err != nil {
+	if _, err := s.CheckLogEnd(ctx, s.GetLog()); err != nil {
 		return nil, err
 	}
 	// A replay that has ended since the read of bucket has left membership paused.

@@ -124,13 +124,13 @@ func TestRolledBackControlPlaneExpiresNothing(t *testing.T) {
 	c, ctx, bucket := startLoggingCluster(t), t.Context(), catalog.Bucket{Name: "tiles", Lifecycle: "rules"}
 	c.insertBucket(bucket)
 	rollBack, proxy := c.copyMemberDirectory(), c.connect(t.TempDir(), true)
-	source := client.RuleSource{Client: c.connect(t.TempDir(), false), Log: c.Log}
+	source := client.RuleSource{Client: c.connect(t.TempDir(), false), GetLog: func() *mirror.Log { return c.Log }}
 	_, err := source.ReadCurrentBucket(ctx, bucket.Name)
 	require.NoError(t, err)
 	require.NoError(t, proxy.UpdateBucket(ctx, &bucket, func(bucket *catalog.Bucket) { bucket.Lifecycle = "" }))
 	require.NoError(t, proxy.Close())
 	rollBack()
-	_, err = client.RuleSource{Client: c.connect(t.TempDir(), false), Log: c.Log}.ReadCurrentBucket(ctx, bucket.Name)
+	_, err = client.RuleSource{Client: c.connect(t.TempDir(), false), GetLog: func() *mirror.Log { return c.Log }}.ReadCurrentBucket(ctx, bucket.Name)
 	require.ErrorIs(t, err, catalogdb.ErrReplayPending)
 }
 
@@ -139,7 +139,7 @@ func TestRestoredRulesApplyOnlyAfterTheResume(t *testing.T) {
 	c.insertBucket(catalog.Bucket{Name: "tiles", Lifecycle: "rules"})
 	c.restoreBackup(c.takeBackup())
 	require.NoError(t, c.ReplayCatalogLog(ctx, c.Log, false))
-	source := client.RuleSource{Client: c.connect(t.TempDir(), false), Log: c.Log}
+	source := client.RuleSource{Client: c.connect(t.TempDir(), false), GetLog: func() *mirror.Log { return c.Log }}
 	_, err := source.ReadCurrentBucket(ctx, "tiles")
 	require.ErrorIs(t, err, control.ErrMembershipPaused)
 	require.NoError(t, c.ResumeMembership(ctx, controltest.Credentials, true))
