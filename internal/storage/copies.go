@@ -40,11 +40,16 @@ func (s *Server) startCopyKeeper() {
 	s.checkCopySpace()
 	go func() {
 		defer close(stopped)
-		checks, pages := rate.NewLimiter(rate.Every(copyCheckInterval), 1), rate.NewLimiter(maxScannedKeysPerSecond, discardPageLength)
+		pages := rate.NewLimiter(maxScannedKeysPerSecond, discardPageLength)
 		var cursor copyCursor
-		for checks.Wait(ctx) == nil {
+		for ctx.Err() == nil {
 			if err := s.discardExcessCopies(ctx, &cursor, pages); err != nil && ctx.Err() == nil {
 				s.logWarning("cannot discard whole copies", "", err)
+			}
+			// All disks of a host check at the same multiples of the interval, so that one wake-up serves them.
+			select {
+			case <-time.After(copyCheckInterval - time.Duration(time.Now().UnixNano())%copyCheckInterval):
+			case <-ctx.Done():
 			}
 		}
 	}()
