@@ -49,3 +49,10 @@ func (b *ReplyBatch) RunBlocking(call func()) {
 		b.task.RunBlocking(call)
 	}
 }
+
+// NoteHandOff says that a request is passing to another goroutine, which can then start sooner. It accepts a nil b.
+func (b *ReplyBatch) NoteHandOff() {
+	if b != nil {
+		b.task.NoteHandOff()
+	}
+}

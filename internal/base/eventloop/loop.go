@@ -73,8 +73,9 @@ type loop struct {
 	wakeup, alarm int
 	// taskCounts is guarded by Pool.mutex.
 	taskCounts map[any]int
-	// resumed belongs to the goroutine of the loop.
-	resumed []*Task
+	// resumed and hasHandedOff belong to the goroutine of the loop.
+	resumed      []*Task
+	hasHandedOff bool
 
 	mutex sync.Mutex
 	// isSleeping says that the loop needs wakeup to notice an addition to ready.
@@ -104,7 +105,12 @@ func newLoop() (*loop, error) {
 // run resumes each ready task once between two polls, so that no task can starve another.
 func (l *loop) run() {
 	for {
-		l.collectEvents(l.poller.poll(l.prepareSleep()))
+		mayWait := l.prepareSleep()
+		if mayWait && l.hasHandedOff {
+			l.hasHandedOff = false
+			l.poller.releaseThread()
+		}
+		l.collectEvents(l.poller.poll(mayWait))
 		for _, t := range l.resumed {
 			t.resume()
 		}

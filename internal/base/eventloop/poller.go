@@ -133,6 +133,14 @@ func (p *poller) leaveRuntimePoller() {
 	runtime.Gosched()
 }
 
+// releaseThread precedes a sleep. An idle loop releases its thread anyway, and on busy processors it would wait long for another.
+func (p *poller) releaseThread() {
+	const maxUtilization = 0.5
+	if p.idleFile == nil && cpuload.GetUtilization() < maxUtilization {
+		runtime.Gosched()
+	}
+}
+
 // SignalEvent adds value to an eventfd, by a raw system call. It may be called without a processor.
 //
 //go:nosplit

@@ -94,16 +94,25 @@ func (t *Task) scheduleResume() {
 }
 
 // RunBlocking runs call on the goroutine that has called Run, while the loop runs its other tasks. That costs two thread wake-ups.
-// call must not use Wait or Sleep. Inside another such call, outside Run, and on a nil t, it is an ordinary call.
+// call must not use Wait. Inside another such call, outside Run, and on a nil t, it is an ordinary call.
 func (t *Task) RunBlocking(call func()) {
 	if t == nil || !t.isOnLoop {
 		call()
 		return
 	}
+	t.NoteHandOff()
 	t.isOnLoop = false
 	t.blockingCalls <- call
 	t.suspend(struct{}{})
 	t.isOnLoop = true
+}
+
+// NoteHandOff says that the task is making a goroutine runnable. It accepts a nil t. While processors are idle, the loop then leaves
+// its thread to that goroutine before it sleeps, and continues on another one. So the loop waits for a wake-up, and not the goroutine.
+func (t *Task) NoteHandOff() {
+	if t != nil && t.isOnLoop {
+		t.loop.hasHandedOff = true
+	}
 }
 
 // Yield lets the loop poll, and run its other ready tasks.
@@ -132,7 +141,7 @@ func (t *Task) Wait() {
 
 // Sleep returns after duration. It consumes the wake-ups until then, and the timer.
 func (t *Task) Sleep(duration time.Duration) {
-	if t.loop == nil {
+	if !t.isOnLoop {
 		time.Sleep(duration)
 		return
 	}

@@ -97,18 +97,32 @@ func (c *committer) commitUntilClosed() {
 				urgentCount++
 			}
 		}
+		// The sync thread would add two wake-ups to each change of a sequential writer, and copying a long batch would delay the other tasks.
+		isSequential := urgentCount == 1 && pacer.lastCount <= 1
 		pacer.observe(start, urgentCount)
-		for remaining := batch; !remaining.isEmpty(); {
-			length := getGroupLength(remaining.operations)
-			group := remaining
-			group.operations = remaining.operations[:length]
-			if length != len(remaining.operations) {
-				group.number--
-			}
-			c.commitGroup(group)
-			remaining.appliedRecords, remaining.operations = nil, remaining.operations[length:]
+		if isSequential && !s.options.staysOnLoop || batch.getRecordBytes() > writebackChunkBytes {
+			c.commitBatchOffLoop(batch)
+		} else {
+			c.commitBatch(batch)
 		}
 		clear(batch.operations)
+	}
+}
+
+func (c *committer) commitBatchOffLoop(batch queuedBatch) {
+	c.task.RunBlocking(func() { c.commitBatch(batch) })
+}
+
+func (c *committer) commitBatch(batch queuedBatch) {
+	for remaining := batch; !remaining.isEmpty(); {
+		length := getGroupLength(remaining.operations)
+		group := remaining
+		group.operations = remaining.operations[:length]
+		if length != len(remaining.operations) {
+			group.number--
+		}
+		c.commitGroup(group)
+		remaining.appliedRecords, remaining.operations = nil, remaining.operations[length:]
 	}
 }
 
@@ -204,34 +218,26 @@ func (cp *checkpointer) waitForCheckpoint() error {
 	return nil
 }
 
-func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) error {
-	recordCount, byteCount := 0, len(appliedRecords)
-	for range logrecord.SplitEncodings(appliedRecords) {
-		recordCount++
-	}
-	for _, o := range operations {
-		if o.needsRecord() {
-			recordCount, byteCount = recordCount+1, byteCount+len(o.encoded)
-		}
-	}
-	switch {
-	case recordCount == 0:
-		return nil
-	case byteCount <= writebackChunkBytes:
-		return c.writeRecords(appliedRecords, operations, recordCount)
-	}
-	// Copying so many bytes would delay the other tasks.
-	return callBlocking(c.task, func() error { return c.writeRecords(appliedRecords, operations, recordCount) })
-}
-
 // callBlocking is task.RunBlocking for a call with a result.
 func callBlocking(task *eventloop.Task, call func() error) (err error) {
 	task.RunBlocking(func() { err = call() })
 	return err
 }
 
-func (c *committer) writeRecords(appliedRecords []byte, operations []*operation, recordCount int) error {
+func (c *committer) writeGroup(appliedRecords []byte, operations []*operation) error {
 	s := c.store
+	recordCount := 0
+	for range logrecord.SplitEncodings(appliedRecords) {
+		recordCount++
+	}
+	for _, o := range operations {
+		if o.needsRecord() {
+			recordCount++
+		}
+	}
+	if recordCount == 0 {
+		return nil
+	}
 	start := s.getUptime()
 	err := c.separateFragments(operations)
 	logStart := s.getUptime()

@@ -106,6 +106,8 @@ type Options struct {
 
 	// usesDefaultFS says that FS adds nothing to a write or a sync, except InjectFault.
 	usesDefaultFS bool
+	// staysOnLoop keeps even the changes of a sequential writer on the event loop, so that a test can reach that path.
+	staysOnLoop bool
 	// bulkSegmentBytes is SegmentBytes for the bulk tier.
 	bulkSegmentBytes int64
 	// snapshotLogBytes of the state log make a snapshot of the tables due.

@@ -114,6 +114,14 @@ type queuedBatch struct {
 
 func (b *queuedBatch) isEmpty() bool { return len(b.operations) == 0 && len(b.appliedRecords) == 0 }
 
+func (b *queuedBatch) getRecordBytes() int {
+	byteCount := len(b.appliedRecords)
+	for _, o := range b.operations {
+		byteCount += len(o.encoded)
+	}
+	return byteCount
+}
+
 // operationQueue orders operations for the log. That is the order of their arrival, except that a small change can
 // overtake the bulk uploads of other keys.
 type operationQueue struct {
