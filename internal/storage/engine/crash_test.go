@@ -82,7 +82,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		options.SegmentBytes, options.CheckpointInterval = 32<<10, time.Hour
 		// The first and the last boot use the fragment log.
 		bootCount++
-		options.minSeparatedCount = bootCount % 2
+		options.minSeparatedCount, options.staysOnLoop = bootCount%2, bootCount%4 < 2
 		return options
 	}
 	s, current := openStore(t, newOptions()), newModel()
@@ -168,7 +168,7 @@ func runWithErrors(t *testing.T, seed uint64) {
 		return nil
 	})))
 	options.CacheBytes, options.UploadTimeout = 1<<20, 100*time.Millisecond
-	options.minSeparatedCount = int(seed % 2)
+	options.minSeparatedCount, options.staysOnLoop = int(seed%2), seed%3 != 0
 	s, expected := openStore(t, options), newModel()
 	var clock uint64
 	failureCount := 0

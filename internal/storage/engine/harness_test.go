@@ -26,7 +26,7 @@ const (
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		Directory: testDirectory, FS: fileSystem, Loops: testloop.Pool, Logger: slog.New(slog.DiscardHandler),
-		staysOnLoop: true, CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * diskio.BlockBytes,
+		CacheBytes: 40 << 10, SegmentBytes: 64 << 10, PartitionCount: 2, snapshotLogBytes: 2 * diskio.BlockBytes,
 		GracePeriod: 10 * time.Millisecond, CheckpointInterval: 10 * time.Millisecond,
 	}
 }

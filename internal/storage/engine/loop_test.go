@@ -17,6 +17,13 @@ import (
 	"ecstore/internal/storage/engine/diskio"
 )
 
+// newLoopOptions gives a single change the path of concurrent ones.
+func newLoopOptions(fileSystem vfs.FS) Options {
+	options := newManualOptions(fileSystem)
+	options.staysOnLoop = true
+	return options
+}
+
 // The stores share one event loop. Each subtest stalls the first one at another kind of call of its committer.
 func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 	for name, stallsAt := range map[string]func(errorfs.OpKind) bool{
@@ -28,7 +35,7 @@ func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 			var isStalled atomic.Bool
 			entered, release := make(chan struct{}), make(chan struct{})
 			enter := sync.OnceFunc(func() { close(entered) })
-			stalled := openStoppedStore(t, newManualOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			stalled := openStoppedStore(t, newLoopOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if isStalled.Load() && stallsAt(operation.Kind) {
 					enter()
 					<-release
@@ -40,7 +47,7 @@ func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 			waiter := NewWaiter()
 			require.NoError(t, stalled.Submit("key", testPartition, newCommit(1), nil, waiter))
 			<-entered
-			writeVersion(t, openStore(t, newManualOptions(vfs.NewMem())), "key", 1, 100)
+			writeVersion(t, openStore(t, newLoopOptions(vfs.NewMem())), "key", 1, 100)
 			close(release)
 			require.NoError(t, waiter.Wait(nil))
 		})
@@ -49,7 +56,7 @@ func TestStalledDiskDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 
 func TestInjectedSyncDelayLeavesTheLoopRunning(t *testing.T) {
 	const delay = 5 * time.Millisecond
-	options := newManualOptions(diskio.DefaultFS)
+	options := newLoopOptions(diskio.DefaultFS)
 	options.Directory = t.TempDir()
 	s := openStoppedStore(t, options)
 	other, hasOtherRun := options.Loops.NewTask(nil), false
@@ -79,7 +86,7 @@ func TestFailedGroupOnTheSyncThreadIsNeitherAcknowledgedNorReplayed(t *testing.T
 	}{{FileWrite, syscall.ENOSPC}, {FileSync, syscall.EIO}} {
 		t.Run(fmt.Sprint(failure.errno), func(t *testing.T) {
 			var failsOnce atomic.Bool
-			options := newManualOptions(diskio.DefaultFS)
+			options := newLoopOptions(diskio.DefaultFS)
 			options.Directory = t.TempDir()
 			s := openStoppedStore(t, options)
 			require.NoError(t, s.checkpointer.writeCheckpoint())
@@ -138,7 +145,33 @@ func TestStalledFlashDelaysNoOtherStoreOfItsLoop(t *testing.T) {
 	waiter := NewWaiter()
 	require.NoError(t, stalled.Submit("key", testPartition, newLand(1, 0), &protocol.Upload{Data: make([]byte, smallFragmentBytes)}, waiter))
 	<-entered
-	writeVersion(t, openStore(t, newManualOptions(vfs.NewMem())), "key", 1, 100)
+	writeVersion(t, openStore(t, newLoopOptions(vfs.NewMem())), "key", 1, 100)
 	close(release)
 	require.NoError(t, waiter.Wait(nil))
+}
+
+func TestOnlyASequentialWriterLeavesTheLoop(t *testing.T) {
+	s := openStoppedStore(t, newManualOptions(vfs.NewMem()))
+	completions := loopRecorder{&s.committer, make(chan bool, 2)}
+	for _, key := range []string{"first", "second"} {
+		require.NoError(t, s.Submit(key, testPartition, newCommit(1), nil, completions))
+	}
+	s.background.Go(s.committer.run)
+	actual := []bool{<-completions.wasOnLoop, <-completions.wasOnLoop}
+	for _, key := range []string{"third", "fourth"} {
+		require.NoError(t, s.Submit(key, testPartition, newCommit(1), nil, completions))
+		actual = append(actual, <-completions.wasOnLoop)
+	}
+	require.Equal(t, []bool{true, true, true, false}, actual)
+}
+
+// loopRecorder is a Completion that reports where it runs.
+type loopRecorder struct {
+	committer *committer
+	wasOnLoop chan bool
+}
+
+func (r loopRecorder) Complete(*protocol.KeyState, error) Flusher {
+	r.wasOnLoop <- r.committer.task.IsOnLoop()
+	return nil
 }
