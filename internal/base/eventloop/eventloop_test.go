@@ -130,9 +130,9 @@ func TestDescriptorWakesABusyAndAnIdleLoop(t *testing.T) {
 	poller := &task.loop.poller
 	task.Run(func() {
 		for _, isBusy := range []bool{true, false, true} {
-			poller.runDuration, poller.windowEnd = minBusyDuration-1, readClock()
+			poller.runDuration, poller.windowEnd = idleDuration-1, readClock()
 			if isBusy {
-				poller.runDuration++
+				poller.runDuration = busyDuration
 			}
 			poller.beginWindow(poller.windowEnd)
 			assert.Equal(t, isBusy, poller.idleFile == nil)

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A loop is busy after a window in which its tasks have run for minBusyDuration, which takes about 400 wake-ups per second. The
-	// runtime preempts a goroutine that keeps its processor, and at that rate this costs as many wake-ups as it saves.
-	windowDuration  = 50 * time.Millisecond
-	minBusyDuration = 500 * time.Microsecond
+	// A loop becomes busy after a window in which its tasks have run for busyDuration, and idle below idleDuration. The runtime
+	// preempts a goroutine that keeps its processor, which costs more wake-ups than it saves on a loop with little work.
+	windowDuration             = 50 * time.Millisecond
+	busyDuration, idleDuration = 4 * time.Millisecond, 2 * time.Millisecond
 )
 
 // poller waits for the edges of descriptors. While the loop is busy, it sleeps in a raw system call and keeps its processor, so
@@ -98,7 +98,12 @@ func (p *poller) waitForEvents(timeoutMilliseconds int) (hasEvents bool) {
 }
 
 func (p *poller) beginWindow(now time.Duration) {
-	isBusy := p.runDuration*(windowDuration/minBusyDuration) >= now-(p.windowEnd-windowDuration)
+	threshold := idleDuration
+	if p.idleFile != nil {
+		threshold = busyDuration
+	}
+	// The last sleep may have prolonged the window.
+	isBusy := float64(p.runDuration)/float64(now-p.windowEnd+windowDuration) >= float64(threshold)/float64(windowDuration)
 	switch {
 	case isBusy && p.idleFile != nil:
 		p.leaveRuntimePoller()
