@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -119,7 +120,8 @@ func configureStorageRuntime(ctx context.Context) {
 }
 
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {
-	if err := f.loops.Grow(computeLoopCount(diskCount, cpuload.GetProcessorCount())); err != nil {
+	if os.Getenv("NO_LOOP") != "" {
+	} else if err := f.loops.Grow(computeLoopCount(diskCount, cpuload.GetProcessorCount())); err != nil {
 		return err
 	}
 	options := engine.Options{
