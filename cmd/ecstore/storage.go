@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -120,8 +119,7 @@ func configureStorageRuntime(ctx context.Context) {
 }
 
 func (f *storageFlags) serveStorage(ctx context.Context, p *process, flashDirectory string, host *rpc.Host, diskCount int) error {
-	if os.Getenv("NO_LOOP") != "" {
-	} else if err := f.loops.Grow(computeLoopCount(diskCount, cpuload.GetProcessorCount())); err != nil {
+	if err := f.loops.Grow(computeLoopCount(diskCount, cpuload.GetProcessorCount())); err != nil {
 		return err
 	}
 	options := engine.Options{

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/finetimer"
 	"ecstore/internal/base/prefetch"
@@ -92,9 +91,6 @@ func (p *pacer) updateInterval(now time.Duration) {
 	latency, isOverloaded := p.congestion.getReplyLatency()
 	interval := max(p.window.computeSweepInterval(elapsed, cpuload.GetUtilization()),
 		computeCongestionInterval(elapsed, latency, int(p.peerCount.Load()), p.window.frameCount, isOverloaded))
-	if fixed := ablation.GetMicros('s'); fixed != 0 && interval != 0 {
-		interval = fixed
-	}
 	p.interval.Store(int64(interval))
 	p.windowStartTime, p.window = now, traffic{}
 }

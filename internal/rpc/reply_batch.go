@@ -3,7 +3,6 @@ package rpc
 import (
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/base/eventloop"
 )
@@ -95,7 +94,7 @@ func (b *ReplyBatch) Flush() {
 		case b.isOfReader && connection.lane != LaneInteractive:
 			// The reader handles the next request meanwhile, whose reply may share the following write.
 			connection.startWriterAndUnlock()
-		case b.isOfReader || list.delay == 0 || ablation.Get('d') != 0:
+		case b.isOfReader || list.delay == 0:
 			connection.flushAndUnlock()
 		default:
 			connection.deferFlushAndUnlock(list.delay)

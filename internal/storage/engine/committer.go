@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/cpuload"
 	"ecstore/internal/base/eventloop"
 	"ecstore/internal/protocol"
@@ -88,9 +87,7 @@ func (c *committer) commitUntilClosed() {
 			c.applyMutex.Unlock()
 			return
 		}
-		if ablation.Get('e') != 0 && status.byteCount < eagerQueueBytes && !status.isClosed {
-			c.waitForNextBatch(pacer.getNextStart(cpuload.GetUtilization()) - pacer.lastStart)
-		} else if status.byteCount < eagerQueueBytes {
+		if status.byteCount < eagerQueueBytes {
 			c.task.Sleep(max(pacer.getNextStart(cpuload.GetUtilization()), pacer.lastStart+s.options.MinCommitInterval) - s.getUptime())
 		}
 		batch = s.queue.take(batch)
@@ -308,17 +305,4 @@ func (s *Store) advancePosition(end logrecord.Position) {
 	}
 	s.applied = appliedPosition{Position: end}
 	s.checkpointer.scheduleCheckpoint()
-}
-
-// waitForNextBatch returns at the first batch of requests in the middle of which the interval ends, or half an interval later.
-func (c *committer) waitForNextBatch(interval time.Duration) {
-	s := c.store
-	defer c.task.CancelTimer()
-	for s.getUptime() < c.pacer.lastStart+interval*3/4 {
-		s.queue.mutex.Lock()
-		s.queue.isUrgent = false
-		s.queue.mutex.Unlock()
-		c.task.SetTimer(c.pacer.lastStart + interval*3/2 - s.getUptime())
-		c.task.Wait()
-	}
 }

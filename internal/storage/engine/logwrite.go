@@ -2,10 +2,7 @@ package engine
 
 import (
 	"fmt"
-	"syscall"
-	"unsafe"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/eventloop"
 	"ecstore/internal/storage/engine/diskio"
 )
@@ -25,13 +22,6 @@ func (w *logWriter) writeAndSync(data []byte) error {
 		return callBlocking(w.getTask(), func() error {
 			return diskio.WriteAndSync(w.file, data, int64(w.offset), writebackChunkBytes, w.overlays...)
 		})
-	}
-	if ablation.Get('i') != 0 {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_PWRITE64, w.active.descriptor.Load(), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(w.offset), 0, 0)
-		if ablation.Get('i') == 1 {
-			_, _, _ = syscall.RawSyscall(syscall.SYS_FDATASYNC, w.active.descriptor.Load(), 0, 0)
-		}
-		return nil
 	}
 	injectFault := c.store.options.InjectFault
 	if err := diskio.CheckFault(injectFault, FileWrite); err != nil {

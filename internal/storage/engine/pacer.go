@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ecstore/internal/base/ablation"
 	"ecstore/internal/base/cpuload"
 )
 
@@ -98,9 +97,6 @@ func (p *commitPacer) observeSync(duration time.Duration, byteCount int) {
 func (p *commitPacer) getNextStart(utilization float64) time.Duration {
 	if p.lastCount <= 1 {
 		return p.lastStart
-	}
-	if interval := ablation.GetMicros('c'); interval != 0 {
-		return p.lastStart + interval
 	}
 	loadInterval := time.Duration(float64(cpuload.ScaleInterval(utilization, halfLoadInterval, p.maxInterval)) * min(p.rate/fullLoadRate, 1))
 	sharedInterval := cpuload.ScaleInterval(utilization, sharedLoadFactor*p.minInterval, min(p.minInterval, p.maxInterval))

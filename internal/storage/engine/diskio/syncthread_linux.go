@@ -42,8 +42,6 @@ func StartSyncThread(task *eventloop.Task) (*SyncThread, error) {
 	}
 	go func() {
 		defer close(t.stopped)
-		runtime.LockOSThread()
-		_ = os.WriteFile("/proc/thread-self/comm", []byte("sync"), 0)
 		t.serveRequests()
 	}()
 	return t, nil
