@@ -16,7 +16,7 @@ goroutine, and the Go scheduler wakes a second thread whenever one of them becom
 | **Coroutines on one goroutine that polls its own descriptors** | Built in 0014cd3d. The reader and the committer keep their code, and run as plain goroutines where there is no loop. |
 
 A busy loop sleeps in a raw `epoll_wait`, and so keeps its processor. The runtime then wakes nobody for it, and its monitor thread backs off to 10 ms. The price is one more `GOMAXPROCS` and a preemption every 10 to 20 ms.
-A loop that works less than 1% of the time sleeps in the runtime's poller instead. The first rule counted polls, so a loop that was short of processor time, and had few and long batches, counted as idle.
+A loop that works less than 4 to 8% of the time sleeps in the runtime's poller instead. The first rule counted polls, so a loop that was short of processor time, and had few and long batches, counted as idle.
 The scheduler then still took 7 to 11% of the servers on 6 cores.
 
 The sockets have to leave the runtime's poller, whose thread would wake for each packet even though no goroutine waits for it.
@@ -50,7 +50,7 @@ These are three alternating runs of `atlas` with 50,000 keys on 32 virtual cores
 | 1 client | Before | 750; 830; 955 | 2,490; 2,154; 1,889 |
 | | With the loop | 910; 973; 937 | 1,808; 1,591; 1,648 |
 
-The following switches changed every 2 s under 1,024 clients, without the check of the history. The table has the two undisturbed runs. The unchanged cluster drifted between 99,000 and 112,000 operations/s, and between 73 and 87 CPU-µs.
+The following switches (b41fbbb4) changed every 2 s under 1,024 clients, without the check of the history. The table has the two undisturbed runs. The unchanged cluster drifted between 99,000 and 112,000 operations/s, and between 73 and 87 CPU-µs.
 
 | Switch | Operations/s | CPU-µs of the servers | Mean time of a commit, ms |
 |---|---|---|---|
@@ -66,7 +66,26 @@ The following switches changed every 2 s under 1,024 clients, without the check 
 Even without syncs a PUT took 19 to 22 ms, so the clients wait in the proxies. Binding the servers to processors was not adopted. It helps only where they share a machine with the proxies, and in
 longer runs the throughput collapsed after about 3 s.
 
-RESULT2
+## Other loads
+
+Later, the same build ran with and without its loops, in three alternating runs of 1 to 3 s each. The first of them was disturbed.
+
+| Load | Operations/s without | With | CPU-µs of the servers without | With |
+|---|---|---|---|---|
+| One host with 14 disks, `atlas`, 1,024 clients | 79,700; 97,600; 115,400 | 95,400; 94,600; 112,200 | 118; 104; 99 | 96; 93; 90 |
+| The same at 2,000/s | | | 1,450; 1,595; 1,770 | 1,205; 1,085; 1,405 |
+| `tiles` with TLS, 1,024 clients | 69,700; 81,100; 98,900 | 90,900; 75,900; 102,300 | 148; 115; 102 | 92; 118; 84 |
+| The same with 1 client | 814; 817; 917 | 773; 731; 829 | 2,301; 2,262; 2,105 | 2,135; 2,312; 2,072 |
+| PUTs of 2 MB, 16 clients | 460; 541; 584 | 513; 483; 553 | 9,280; 6,310; 5,771 | 6,873; 6,847; 6,106 |
+
+The processor time fell for small requests, but these short runs show no gain of throughput. Starting a commit after a batch of requests instead of at a timer changed nothing. Neither did removing the timer slack of the monitor thread,
+which stays for the loads with much blocking that were not tried.
+
+**One client lost 5 to 10%,** which the first comparison had hidden. The sync thread adds two wake-ups to each round of a change, whereas the old committer had run on the thread that read the request.
+Since 0175d239, the change of a sequential writer and any long batch are committed off the loop. While processors are idle, the loop leaves its thread to that goroutine, and to a worker, and continues on another.
+In six alternating pairs without TLS, one client on `tiles` then reached a median of 714 operations/s with the loop, and 680 without. With 1,024 clients the servers took 86 to 104 CPU-µs instead of 93 to 128.
+
+One client with objects of 2 MB was still 3% slower for PUTs and 6% for GETs. A loop then kept its processor from 1% of work, which took a third more processor time for those GETs. The threshold is now 8% (38539fdc).
 
 ## The distance to the roofline
 
