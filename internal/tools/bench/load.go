@@ -40,8 +40,9 @@ func (r *runner) generateLoad(ctx context.Context, name string, rate float64, du
 		return
 	}
 	loop := &openLoop{runner: r, ctx: ctx, schedule: newSchedule(start, duration, rate, bursts)}
-	loop.activeThreadCount = r.chooseThreadCount(loop.peakRate * float64(1+r.config.RetryCount))
-	r.runThreads(max(loop.activeThreadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
+	threadCount := r.chooseThreadCount(loop.peakRate * float64(1+r.config.RetryCount))
+	loop.activeThreadCount.Store(int64(threadCount))
+	r.runThreads(max(threadCount, min(minOpenLoopThreads, len(r.threads))), r.config.MaxConnections, loop.runThread)
 	r.sequenceBase += loop.requestCount
 }
 
@@ -67,7 +68,20 @@ type openLoop struct {
 	schedule
 	nextIndex atomic.Uint64
 	// Threads from the index activeThreadCount on are on standby.
-	activeThreadCount int
+	activeThreadCount atomic.Int64
+}
+
+// updateStandby returns how late a request must be before the thread of pool sends it. The threads divide the connections, so each
+// that runs out of them activates another. Otherwise every further request would be standbyDelay late, far below Config.MaxConnections.
+func (l *openLoop) updateStandby(pool *workerPool, threadIndex int) time.Duration {
+	if pool.freeConnections == 0 && !pool.wasExhausted {
+		pool.wasExhausted = true
+		l.activeThreadCount.Add(1)
+	}
+	if int64(threadIndex) >= l.activeThreadCount.Load() {
+		return standbyDelay
+	}
+	return 0
 }
 
 // claimDueRequest returns the index of the next request if it is due at now.
@@ -98,14 +112,13 @@ type workerPool struct {
 	idle []*worker
 	// freeConnections is the limit less the workers that are neither idle nor waiting for a retry.
 	freeConnections int
+	// wasExhausted says that freeConnections has been 0.
+	wasExhausted bool
 }
 
 func (l *openLoop) runThread(thread thread, threadIndex, maxConnections int) {
 	pool := &workerPool{thread: thread, freeConnections: maxConnections}
-	var delay time.Duration
-	if threadIndex >= l.activeThreadCount {
-		delay = standbyDelay
-	}
+	delay := l.updateStandby(pool, threadIndex)
 	for l.nextIndex.Load() < l.requestCount && l.ctx.Err() == nil {
 		sentCount := 0
 		for now := l.log.Now(); sentCount < maxBatchSize && pool.freeConnections > 0; sentCount++ {
@@ -115,6 +128,7 @@ func (l *openLoop) runThread(thread thread, threadIndex, maxConnections int) {
 			}
 			l.dispatchRequest(pool, index)
 		}
+		delay = l.updateStandby(pool, threadIndex)
 		if !thread.loop.Poll() && sentCount < maxBatchSize {
 			l.waitForWork(thread.loop, delay)
 		}
