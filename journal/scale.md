@@ -189,3 +189,64 @@ and the rise coincides with catch-up and the peers' probes. All these runs preda
 with which voters take about 10 s. The rows below 112,000/s, except the last, and the membership
 runs used a build whose proxies did not yet batch by latency.
 
+
+## With the event loop
+
+These runs shared 32 cores with other work, at a load average of 20 to 230. Only the shares in profiles and the counts are dependable. Every load was `atlas`.
+
+| `ecstore dev` | 600 nodes | 1,000 nodes, with the changes below |
+|---|---|---|
+| Ready after | 5 s | 10 s |
+| Idle | 0.4 to 0.6 cores, and 2.7 GiB | 0.3 cores, and 4.2 GiB |
+| `status`, `node list`, `node apply --dry-run` | 0.1 to 0.2 s | 0.2 to 0.3 s |
+| One host is killed for 3 s under load, and then 40 or 60 servers | No refusal; all vote after 7 to 11 s | The same |
+
+At 12,000 operations/s on 600 nodes, the servers took 581 CPU-µs per operation with the loop, and 646 in d98cd77c without it (one run each).
+`fsfreeze` stopped one disk of a host with one processor for 8 s. A commit of its other two disks took 3.5 to 5.6 ms meanwhile, and 3.7 to 4.1 before.
+
+`bench` reported full redundancy only after 25 to 33 s, in both builds. In a run on 150 nodes, the last fragment was back after about 12 s. The rest is a few keys whose records wait for their examination.
+
+### Costs for each server and partition
+
+The model for these was a quarter of the cluster at a quarter of the load: 15 hosts of 10 disks with the flags of 600 nodes, 1,024 partitions and 10,000 operations/s. Each link, host and disk then has the rate that it has at 40,000/s. Each figure is two alternating runs.
+
+| Change | Before | After |
+|---|---|---|
+| No repair pass for a backlog that is younger than 3 s: share of the passes in the servers' samples | 7.4%, 4.2% | 0.1%, 0.04% |
+| The same: share of the Go scheduler, which woke a thread for the timer of each pass | 7.1%, 5.2% | 1.8%, 1.2% |
+| The disks of a host check their space for copies at the same times: context switches a second of the idle servers | 6,800, 3,700 | 2,100, 1,300 |
+| The catalog's log is opened on first use: the servers' memory under load, MiB | 1,754, 1,268 | 1,091, 1,057 |
+
+The three ran together, but each row has one cause. The total CPU time varied by more than their gain. The log's store was a whole proxy, which took 31 of the 82 MiB in a host's heap profile.
+
+### Longer sweeps
+
+A temporary switch fixed the proxies' sweep interval in that model, for 3 s each and before the changes above.
+
+| Interval | CPU-µs of the servers + the proxies | GET median, ms |
+|---|---|---|
+| By the present rules, twice | 344 + 184, 313 + 195 | 2 to 5 |
+| 1 ms | 315 + 193 | 3 |
+| 2 ms | 282 + 192 | 2.4 |
+| 4 ms | 247 + 169 | 4 |
+| 6 ms | 240 + 164 | 5.5 |
+
+The target of 400 CPU-µs thus needs about 5 ms. That was not adopted: the congestion rule already reaches such intervals when the machine saturates, and a longer wait [cost latency](storage-host.md#batching) on separate machines.
+At 4 ms the profile is flat. The handlers are 45% of the servers, and the largest Go functions in them are the prefetches, presumably because 60 processes evict each other's cache lines. Syncs are below 10%.
+
+### The generator added 5 ms
+
+With a commit interval of 100 ms, 40,000 operations/s keep about 1,500 writes in flight. The generator's threads divide `--max-connections`, and its standby threads sent only requests that were 5 ms late.
+Once the active threads had used their part, the median request was therefore 5.05 ms late. It is now 0.08 ms (1,000 requests in flight, two alternating runs).
+The default limit of 2,048 is still close to those 1,500, so such a run needs `--max-connections 8192`. That may be why d98cd77c answered only 39,000/s without a refusal.
+
+### Slow votes
+
+The known issue needs an overloaded cluster. A host with 310 slots per disk and one processor voted after 14 to 16 s. With 14 hosts and 410 slots per disk on 4 shared cores, which answered 3,300 of 6,000 offered operations/s, it took 44 s:
+
+```sh
+taskset -c 0-3 ecstore dev --dir /tmp/cluster --nodes 140 --disks-per-host 10 --partitions 4096 &
+taskset -c 0-3 ecstore bench --cluster /tmp/cluster --workload atlas --keys 20000 --rate 6000 --duration 30s --allow-refusals --fault at=2s,for=3s,kind=kill,servers=1
+```
+
+The votes came 8 s after the backlog of requests had ended. The suspect is the delay after late scans, which applies to catch-up too. It was left alone, because it is what [ends the overload by repair](#repair-that-outlasts-an-overload).
