@@ -114,8 +114,8 @@ func TestDashboardAndAlerts(t *testing.T) {
 		selectors := selectorPattern.FindAllString(rule.Query, -1)
 		require.NotEmpty(t, selectors, rule.Name)
 		for _, selector := range selectors {
-			// Only a proxy with TLS has a certificate, and only TestFeedAlerts has a consumer.
-			if !strings.Contains(selector, "certificate") && selector != "ecstore_feed_consumer_lag_seconds" {
+			// Only a proxy with TLS has a certificate, and only TestFeedAlerts has a consumer and a replicator.
+			if !strings.Contains(selector, "certificate") && !strings.HasPrefix(selector, "ecstore_feed_consumer_lag_seconds") && selector != "ecstore_replication_lag_seconds" {
 				prometheus.waitForResult(selector)
 			}
 		}

@@ -42,7 +42,7 @@ func findProgram(t *testing.T, name string) string {
 	return path
 }
 
-func startPrometheus(t *testing.T, program string, cluster *devclustertest.Cluster) *prometheusServer {
+func startPrometheus(t *testing.T, program string, cluster *devclustertest.Cluster, replicatorAddresses ...string) *prometheusServer {
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
@@ -51,11 +51,13 @@ func startPrometheus(t *testing.T, program string, cluster *devclustertest.Clust
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAll(readFile(t, "prometheus/alerts.yml"), []byte("for: 1s"))
 	rules = regexp.MustCompile(`(_lag_seconds.*) > \d+`).ReplaceAll(rules, []byte("$1 > 20"))
 	writeFile("alerts.yml", regexp.MustCompile(`\[\d+[mh]\]`).ReplaceAll(rules, []byte(testRange)))
+	addressesByRole := map[string][]string{"replicator": replicatorAddresses}
 	for _, role := range []string{"control", "proxy"} {
-		var addresses []string
 		for _, process := range cluster.FilterByRole(role) {
-			addresses = append(addresses, cluster.GetAdminAddress(process.ID))
+			addressesByRole[role] = append(addressesByRole[role], cluster.GetAdminAddress(process.ID))
 		}
+	}
+	for role, addresses := range addressesByRole {
 		targets, err := json.Marshal([]map[string]any{{"targets": addresses}})
 		require.NoError(t, err)
 		writeFile(role+"-targets.json", targets)

@@ -131,11 +131,18 @@ groups:
         annotations:
           summary: 'The change feeds have lost deletions. All cursors have expired, and their consumers must synchronize again.'
       - alert: EcstoreFeedConsumerBehind
-        expr: max by (bucket, cursor) (ecstore_feed_consumer_lag_seconds) > 900
+        # The promotion cursor of a failover does not advance, and the failback needs it.
+        expr: max by (bucket, cursor) (ecstore_feed_consumer_lag_seconds{cursor!="promotion"}) > 900
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'The consumer {{ $labels.cursor }} of bucket {{ $labels.bucket }} is {{ $value | humanizeDuration }} behind. Check it and its target, or delete its cursor.'
+      - alert: EcstoreReplicaBehind
+        expr: ecstore_replication_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The replica of {{ $labels.instance }} lacks changes from {{ $value | humanizeDuration }} ago. Check the log of that replicator.'
       - alert: EcstoreExpiryStalled
         expr: ecstore_lifecycle_pass_age_seconds > 2 * 86400
         for: 15m

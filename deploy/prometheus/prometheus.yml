@@ -16,3 +16,6 @@ scrape_configs:
   - job_name: ecstore-proxy
     file_sd_configs:
       - files: [proxy-targets.json]
+  - job_name: ecstore-replicator
+    file_sd_configs:
+      - files: [replicator-targets.json]
