@@ -17,8 +17,8 @@ type Client interface {
 	PollProbe(startTime *time.Duration) (isAnswered bool)
 	// GetProofAge returns the time since the client was last known to be connected, without a probe.
 	GetProofAge() (age time.Duration, hasProof bool)
-	// HasReceivedVersion reports whether the client had received a response with the version id, which is not zero,
-	// before it sent its request.
+	// HasReceivedVersion reports whether the client is known to have been connected after a response with the
+	// version id, which is not zero.
 	HasReceivedVersion(id VersionID) bool
 }
 

@@ -93,6 +93,7 @@ Older files use [older terms](../README.md).
 - [An abandoned bucket change undid a later acknowledged one](abandoned-bucket-change.md)
 - [An abandoned DeleteBucket undid a later CreateBucket](abandoned-deletion-undoes-create-bucket.md)
 - [A change without a probe missed a later write in its shared round, or at another store key](omitted-probe-misses-a-later-write.md)
+- [A pipelined change replaced a version that its client had never received](pipelined-change-omits-its-probe.md)
 - [A change of a contended bucket exhausted its probes](bucket-change-exhausts-its-probes.md)
 - [A client left unseen while its change waited for the servers](client-leaves-unseen.md)
 - [CreateBucket uses up its probes beside deletions](create-bucket-exhausts-probes.md)

@@ -58,6 +58,7 @@ func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
 		c.probedBase, c.write.probe = base, clientProbe{}
 	}
 	if !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe") {
+		c.write.probe = clientProbe{} // The acknowledgement of that response can arrive during a probe.
 		return true
 	}
 	return c.write.probe.pollClient(client)

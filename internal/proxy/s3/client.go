@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
@@ -96,8 +97,15 @@ func (r *request) GetProofAge() (age time.Duration, hasProof bool) {
 	return r.Exchange.GetProofAge()
 }
 
-// HasReceivedVersion implements object.Client.
-func (r *request) HasReceivedVersion(id protocol.VersionID) bool { return id == r.GetReceivedVersion() }
+// HasReceivedVersion implements object.Client. A pipelined request can be older than the response with id, so only the
+// acknowledgement of that response, or of a later one, shows that the client has outlived it.
+func (r *request) HasReceivedVersion(id protocol.VersionID) bool {
+	if id != r.GetPreviousVersion() {
+		return false
+	}
+	_, hasProof := r.GetProofAge()
+	return hasProof || mutation.IsDisabled("a received version needs an acknowledged response")
+}
 
 // IsAuthorizationPending implements object.Client.
 func (r *request) IsAuthorizationPending() bool {

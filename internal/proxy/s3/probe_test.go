@@ -105,6 +105,49 @@ func TestChangeOnAReusedConnectionReplacesNoLaterPut(t *testing.T) {
 	f.requireContent("a", []byte("later"))
 }
 
+// pipelineStore calls beforeGet before each Get, and sends the result of each conditional Put to results.
+type pipelineStore struct {
+	object.Store
+	beforeGet func()
+	results   chan<- error
+}
+
+func (s pipelineStore) Get(request object.GetRequest) (object.Object, error) {
+	s.beforeGet()
+	return s.Store.Get(request)
+}
+
+func (s pipelineStore) Put(request object.PutRequest) (object.Info, error) {
+	info, err := s.Store.Put(request)
+	if request.Condition != nil {
+		s.results <- err
+	}
+	return info, err
+}
+
+// The client has left before the later PUT. Its HEAD returns that version, and its pipelined PUT arrives in a later segment.
+//
+//mutation:requires a received version needs an acknowledged response
+func TestPipelinedChangeReplacesNoVersionOfAnUnacknowledgedResponse(t *testing.T) {
+	t.Parallel()
+	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now)
+	arrived, resumed, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	f := newFixture(t, func(config *s3.Config) {
+		config.Store = pipelineStore{store, sync.OnceFunc(func() { close(arrived); <-resumed }), results}
+	})
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, signRequest(t, f.newRequest("HEAD", "/tiles/a", ""), time.Now()).Write(connection))
+	<-arrived
+	require.NoError(t, signRequest(t, f.newRequest("PUT", "/tiles/a", "abandoned", "If-Match: *"), time.Now()).Write(connection))
+	testport.DropPackets(t, connection)
+	f.putObject("a", []byte("later"))
+	close(resumed)
+	require.Error(t, <-results)
+	f.requireContent("a", []byte("later"))
+}
+
 func TestResponseIsIntactAfterItsProbes(t *testing.T) {
 	for _, c := range []struct {
 		objectChange

@@ -29,8 +29,8 @@ type connection struct {
 	// idleDeadline is an uptime. It is valid while isIdle is true.
 	idleDeadline atomic.Int64
 	socket       socket
-	// receivedVersion is the result of Exchange.GetReceivedVersion.
-	receivedVersion [16]byte
+	// previousVersion is the result of Exchange.GetPreviousVersion.
+	previousVersion [16]byte
 	// previousResponse is zero before the first response has ended.
 	previousResponse sentResponse
 

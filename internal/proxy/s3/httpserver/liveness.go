@@ -65,9 +65,8 @@ func (e *Exchange) GetProofAge() (age time.Duration, hasProof bool) {
 // RecordVersion notes that the response shows the version id of an object.
 func (e *Exchange) RecordVersion(id [16]byte) { e.sentVersion = id }
 
-// GetReceivedVersion returns the argument of RecordVersion for an earlier response that the client had received before
-// it sent this request, or zero.
-func (e *Exchange) GetReceivedVersion() [16]byte { return e.worker.receivedVersion }
+// GetPreviousVersion returns the argument of the latest RecordVersion for an earlier response on the connection, or zero.
+func (e *Exchange) GetPreviousVersion() [16]byte { return e.worker.previousVersion }
 
 // PromiseStatusOK lets the probes continue beyond the status code, for a response that cannot have chunks. Once they
 // have, a response with another status aborts the connection.

@@ -158,9 +158,8 @@ func (w *worker) finishRequest() bool {
 	if w.keepAlive {
 		err := w.body.discardRemainder()
 		w.previousResponse = sentResponse{w.responseTime, w.socket.writtenBytes - w.responseOffset}
-		// A pipelined request was sent before the response arrived.
-		if w.exchange.sentVersion != [16]byte{} && !w.input.hasData() {
-			w.receivedVersion = w.exchange.sentVersion
+		if w.exchange.sentVersion != [16]byte{} {
+			w.previousVersion = w.exchange.sentVersion
 		}
 		return err == nil
 	}
