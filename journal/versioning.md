@@ -63,4 +63,22 @@ A key that was written 20 times a second with an interval refused none, at a p99
 Two targets are missed:
 
 - **The history interval reaches 58 to 67% of the unversioned rate,** against 70%. The proxy's profile is flat. A write takes four rounds instead of two, and a tag update takes five more requests and a full commit.
-- **A restore does 3,000 to 3,200 keys a second** at its default concurrency of 256, against 10,000. The cause is not established.
+- **A restore does 3,000 to 3,200 keys a second** at its default concurrency of 256, against 10,000. The next section has the causes.
+
+## Why the targets are missed
+
+A tester (a model) counted the servers' requests on a dev cluster with 10,000 tiles. The machine was busy, so nothing here is a timing, and the rates after these changes have not been measured.
+
+**A restored key takes about 200 messages and two conditional writes in sequence.** That cost 3.2 ms of CPU in the cluster and 0.8 ms in the command, so 32 cores cannot exceed about 8,000 keys a second. The target needs a cheaper
+conditional write, or a larger cluster. Three things kept it further below that limit:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each key waits for six synced rounds and eight reads. | The mean duration of a CopyObject times the rate was 242 requests, of the 256 allowed. | The default concurrency is 1,024. |
+| The source of each copy was a null version, whose search is a listing. A proxy runs only 4 to 16 listings at once. | 48,000 list requests for 10,000 keys. 75 copies got 503, and none after the changes. | A listing of up to 16 entries in one partition has its own limit of 128. That also applies to each deletion of a current version. |
+| Reading an entry stored a whole copy for it, and counted as a miss of the policy for tiles. | 9,325 copies for 10,000 keys, and none now. | Reads of entries neither expect nor restore a copy. |
+
+**With a history interval, the atlas mix takes 20.5 requests and 12.8 log records per operation, against 15.8 and 9.6.** Those ratios are 77% and 75%. A PUT adds 28 ballot messages and a tag update 5 reads, which the rules need.
+Every change also probes its client, which was 5.7% of the proxy's profile. No other part stood out. An update of the current version's tags could use the proof without a probe, but that would save only part of those 5.7%, and was not built.
+
+Exact IDs of null versions in the listing of `restore` were built and dropped. Their test could not fail, because a change of the setting takes longer than the second to which `Last-Modified` is rounded.

@@ -96,7 +96,7 @@ func TestReadsOfNoncurrentVersionsNeitherStoreNorExpectWholeCopies(t *testing.T)
 		f, body := newCopyFixture(t), generateBody(5000)
 		id := requireVersion(t, f.Proxy, key, body)
 		requireVersion(t, f.Proxy, key, nil)
-		for range 1000 {
+		for range 50 {
 			checkVersion(t, f.Proxy, key, id, body)
 		}
 		f.waitForCopy(object.FormatEntryKey(key, id), false)

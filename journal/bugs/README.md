@@ -159,6 +159,7 @@ Older files use [older terms](../README.md).
 - [Any damage erased a server's partition views](damage-erases-partition-views.md)
 - [Changes filled the last byte of a disk, and no delete worked again](full-disk-deadlock.md)
 - [Full disks answered 503 instead of 507](full-disks-answer-503.md)
+- [A full store could refuse every deletion in a versioned bucket without noncurrent versions](full-disks-keep-current-versions.md)
 - [A file system that another program has filled refuses deletes](full-file-system-refuses-deletes.md)
 - [A damaged group header hid intact fragments from a rebuild](group-header-hides-fragments.md)
 - [One hung disk stopped all servers of a storage host](hung-disk-stops-host.md)

@@ -48,6 +48,7 @@ func TestReleaseReadsEverythingThatThisBuildWritesAtVersion3(t *testing.T) {
 	restartServers(u.current, servers[len(servers)/2:]...)
 	g.writeObjects("to new servers/")
 	g.withdrawAccess(u.Cluster)
+	requireVersioningRefused(t, u.Cluster)
 	u.RunCommand("node", "maintenance", "start", "storage-0")
 	g.client = u.NewS3Client(1)
 	g.writeObjects("from the old proxy/")

@@ -133,6 +133,25 @@ func (g *generator) setHistoryInterval() {
 	g.configureVersioning(restore.Configuration{Status: types.BucketVersioningStatusEnabled, Interval: time.Hour})
 }
 
+// requireVersioningRefused takes a cluster below version 4, whose first proxy runs this build.
+func requireVersioningRefused(t *testing.T, cluster *devclustertest.Cluster) {
+	client := cluster.NewS3Client(0)
+	for _, status := range types.BucketVersioningStatus("").Values() {
+		require.ErrorContains(t, restore.PutConfiguration(t.Context(), client, bucket, restore.Configuration{Status: status}), "requires cluster_version=4")
+	}
+	_, err := client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: aws.String(bucket), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{}, NoncurrentVersionExpiration: &types.NoncurrentVersionExpiration{NoncurrentDays: aws.Int32(1)},
+		}}},
+	})
+	require.ErrorContains(t, err, "requires cluster_version=4")
+	for _, arguments := range [][]string{{"key", "create", "--no-delete"}, {"key", "create", "--no-delete-versions"}, {"bucket", "quota", bucket, "--objects", "1"}} {
+		output, err := cluster.TryCommand(arguments...)
+		require.Error(t, err)
+		require.Contains(t, output+err.Error(), "requires cluster_version=4")
+	}
+}
+
 func requireVersionedBucket(t *testing.T, cluster *devclustertest.Cluster, expected *versionedManifest) {
 	client := cluster.NewS3Client(0)
 	requireVersions(t, client, expected)

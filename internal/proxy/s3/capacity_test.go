@@ -56,10 +56,11 @@ func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
 func TestFullDisksAcceptTheDeletionOfACurrentVersion(t *testing.T) {
 	f, cluster := newVersionedCapacityFixture(t)
 	sole, kept, marker := f.changeKey("PUT", "sole", "1"), f.changeKey("PUT", "marked", "1"), f.changeKey("DELETE", "marked", "")
-	for _, node := range cluster.Nodes {
-		// A store that PUTs have filled still has its reserve.
-		for availableBytes := uint64(256 << 20); node.GetStore().CheckWrites() == nil; availableBytes -= 1 << 20 {
+	// The free space shrinks until tag updates have lost their share of the margin, which a deletion must not depend on.
+	for availableBytes := uint64(64 << 20); f.sendSigned(http.MethodDelete, "/tiles/sole?tagging", "").StatusCode == http.StatusNoContent; availableBytes -= 1 << 20 {
+		for _, node := range cluster.Nodes {
 			node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 30})
+			_ = node.GetStore().CheckWrites() // It makes the store measure its disk.
 		}
 	}
 	f.requireError(http.StatusInsufficientStorage, "InsufficientStorage", f.sendSigned(http.MethodDelete, "/tiles/sole", ""))
