@@ -56,12 +56,12 @@ func TestFullDisksAcceptTheDeletionOfANoncurrentVersion(t *testing.T) {
 func TestFullDisksAcceptTheDeletionOfACurrentVersion(t *testing.T) {
 	f, cluster := newVersionedCapacityFixture(t)
 	sole, kept, marker := f.changeKey("PUT", "sole", "1"), f.changeKey("PUT", "marked", "1"), f.changeKey("DELETE", "marked", "")
-	// The free space shrinks until tag updates have lost their share of the margin, which a deletion must not depend on.
-	for availableBytes := uint64(64 << 20); f.sendSigned(http.MethodDelete, "/tiles/sole?tagging", "").StatusCode == http.StatusNoContent; availableBytes -= 1 << 20 {
-		for _, node := range cluster.Nodes {
-			node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 30})
-			_ = node.GetStore().CheckWrites() // It makes the store measure its disk.
-		}
+	// The reserve is two segments of 4 MiB and 1% of the disk, and its margin three quarters of that 1%. This much space lies
+	// between the floor of the tag updates, at 14.4 MiB, and that of the deletion of a current version, at 12.5 MiB.
+	const availableBytes = 27 << 19
+	for _, node := range cluster.Nodes {
+		node.FS.(*storagetest.MemoryFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 30})
+		require.ErrorIs(t, node.GetStore().CheckWrites(), engine.ErrNoSpace)
 	}
 	f.requireError(http.StatusInsufficientStorage, "InsufficientStorage", f.sendSigned(http.MethodDelete, "/tiles/sole", ""))
 	f.changeKey("DELETE", "sole?versionId="+sole, "")
