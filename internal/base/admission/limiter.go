@@ -62,10 +62,16 @@ func (l *Limiter) Admit(tenant Tenant, priority Priority) (Ticket, error) {
 			return Ticket{}, err
 		}
 	}
-	if uint32(random>>32) < f.sampleThreshold.Load() {
-		ticket.startTime = l.sampler.getUptime()
-	}
+	ticket.startTime = f.startSample(uint32(random >> 32))
 	return ticket, nil
+}
+
+// startSample returns the startTime of a Ticket. random has a uniform distribution.
+func (f *flowState) startSample(random uint32) time.Duration {
+	if random < f.sampleThreshold.Load() {
+		return f.limiter.sampler.getUptime()
+	}
+	return 0
 }
 
 // Finish ends the operation.

@@ -334,7 +334,7 @@ func TestFloodDoesNotBecomeUsual(t *testing.T) {
 func TestIdleFlowsAreRemoved(t *testing.T) {
 	t.Parallel()
 	runModel(t, &modelCluster{}, func(t *testing.T, c *modelCluster) {
-		c.sendRequest(&modelLoad{tenant: otherTenant}, PriorityInteractive)
+		c.scheduler.startTask(&c.goroutines, func() { c.sendRequest(&modelLoad{tenant: otherTenant}, PriorityInteractive) })
 		time.Sleep(time.Second)
 		_, found := c.limiters[0].flows.Load(otherTenant)
 		assert.False(t, found)

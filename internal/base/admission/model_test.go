@@ -26,6 +26,7 @@ type modelCluster struct {
 
 	t          *testing.T
 	limiters   []*Limiter
+	scheduler  *modelScheduler
 	goroutines sync.WaitGroup
 	// lag delays every reply.
 	lag, runningCost atomic.Int64
@@ -67,12 +68,16 @@ func (r modelResults) getLatency(quantile float64) time.Duration {
 // runModel also requires that every limit is lifted once the loads have ended.
 func runModel(t *testing.T, c *modelCluster, action func(*testing.T, *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c.t = t
+		time.Sleep(testTimeOffset)
+		c.t, c.scheduler = t, newModelScheduler()
+		done := make(chan struct{})
+		go c.scheduler.runTasks(done)
 		for range max(c.proxyCount, 1) {
 			c.limiters = append(c.limiters, NewLimiter(func(time.Duration) {}))
 		}
 		t.Cleanup(func() {
 			c.goroutines.Wait()
+			close(done)
 			time.Sleep(5 * time.Second)
 			for _, limiter := range c.limiters {
 				assert.EqualValues(t, MaxCapacity, limiter.GetCapacity())
@@ -89,7 +94,7 @@ func (c *modelCluster) serveOperation(cost int64) {
 	delay := max(time.Until(c.busyEnd), 0) + time.Duration(cost)*c.serviceTime
 	c.busyEnd = time.Now().Add(delay)
 	c.mutex.Unlock()
-	time.Sleep(delay + c.latency + time.Duration(c.lag.Load()) + time.Duration(c.runningCost.Add(cost))*c.latencyPerCost)
+	c.scheduler.suspendTask(delay + c.latency + time.Duration(c.lag.Load()) + time.Duration(c.runningCost.Add(cost))*c.latencyPerCost)
 	c.runningCost.Add(-cost)
 }
 
@@ -102,19 +107,21 @@ func (c *modelCluster) attemptRequest(load *modelLoad, priority Priority) bool {
 			request.Cost = 1
 			defer limiter.DeferCost(Request{Tenant: load.tenant, Priority: priority, Cost: load.cost - 1})
 		}
-		assert.NoError(c.t, limiter.Pace(request, nil))
+		c.scheduler.callBlocking(func() { assert.NoError(c.t, limiter.Pace(request, nil)) })
 		c.serveOperation(load.cost)
 		return true
 	}
 	ticket, err := Ticket{}, ErrShed
 	if !limiter.ShouldShed(load.tenant, priority) {
-		ticket, err = limiter.Admit(load.tenant, priority)
+		c.scheduler.callBlocking(func() { ticket, err = limiter.Admit(load.tenant, priority) })
 	}
 	if err != nil {
-		time.Sleep(c.latency)
-		limiter.PaceRefusal()
+		c.scheduler.suspendTask(c.latency)
+		c.scheduler.suspendTask(limiter.scheduleRefusal(time.Duration(c.scheduler.drawRandom() % uint64(maxRefusalDelay))))
 		return false
 	}
+	// This replaces the unseeded decision of Admit.
+	ticket.startTime = ticket.flow.startSample(uint32(c.scheduler.drawRandom()))
 	defer ticket.Finish()
 	ticket.AddCost(load.cost)
 	if priority == PriorityInteractive {
@@ -122,16 +129,16 @@ func (c *modelCluster) attemptRequest(load *modelLoad, priority Priority) bool {
 		ticket.CountViewer()
 	} else {
 		c.serveOperation(modelWriteFactor + load.cost)
-		time.Sleep(modelCommitDelay + time.Duration(c.lag.Load()))
+		c.scheduler.suspendTask(modelCommitDelay + time.Duration(c.lag.Load()))
 	}
-	time.Sleep(load.clientDelay)
+	c.scheduler.suspendTask(load.clientDelay)
 	return true
 }
 
 func (c *modelCluster) sendRequest(load *modelLoad, priority Priority) {
 	for attempt, startTime := 0, time.Now(); attempt <= load.retryCount; attempt++ {
 		if attempt > 0 {
-			time.Sleep(25 * time.Millisecond << attempt)
+			c.scheduler.suspendTask(25 * time.Millisecond << attempt)
 		}
 		isAnswered := c.attemptRequest(load, priority)
 		load.mutex.Lock()
@@ -150,7 +157,7 @@ func (c *modelCluster) startSenders(load *modelLoad, senderCount int, send func(
 	ctx, cancel := context.WithCancel(c.t.Context())
 	load.stop = cancel
 	for senderIndex := range senderCount {
-		c.goroutines.Go(func() {
+		c.scheduler.startTask(&c.goroutines, func() {
 			for index := senderIndex; ctx.Err() == nil; index++ {
 				send(index)
 			}
@@ -169,12 +176,12 @@ func (c *modelCluster) startOpenLoop(load *modelLoad, rate int) *modelLoad {
 	return c.startSenders(load, 1, func(int) {
 		if connectionCount.Load() < 4096 {
 			connectionCount.Add(1)
-			c.goroutines.Go(func() {
+			c.scheduler.startTask(&c.goroutines, func() {
 				defer connectionCount.Add(-1)
 				c.sendRequest(load, load.priority)
 			})
 		}
-		time.Sleep(time.Second / time.Duration(rate))
+		c.scheduler.suspendTask(time.Second / time.Duration(rate))
 	})
 }
 

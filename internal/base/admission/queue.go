@@ -128,21 +128,25 @@ func (q *Queue[T]) PopEligible(now time.Time, isEligible func(*Request) bool) (i
 
 // DropOverdue drops every item that has expired or is shed. Pop does so only for the items that it reaches.
 func (q *Queue[T]) DropOverdue(now time.Time) {
-	for _, f := range q.flows {
-		q.dropOldestOverdue(f, now)
-		if len(f.entries) == 0 {
-			continue
+	for priority := range q.classes {
+		// A flow that becomes empty leaves this slice, which moves only those after it.
+		for _, f := range slices.Backward(q.classes[priority].flows) {
+			q.dropAllOverdue(f, now)
 		}
-		// The oldest entry is not expired, so the flow does not become empty.
-		f.entries = slices.DeleteFunc(f.entries, func(e entry[T]) bool {
-			isExpired := e.request.isExpired(now)
-			if isExpired {
-				q.length--
-				q.drop(e.item, ErrExpired)
-			}
-			return isExpired
-		})
 	}
+}
+
+func (q *Queue[T]) dropAllOverdue(f *flow[T], now time.Time) {
+	q.dropOldestOverdue(f, now)
+	// An oldest entry that remains is not expired, so this does not empty the flow.
+	f.entries = slices.DeleteFunc(f.entries, func(e entry[T]) bool {
+		isExpired := e.request.isExpired(now)
+		if isExpired {
+			q.length--
+			q.drop(e.item, ErrExpired)
+		}
+		return isExpired
+	})
 }
 
 func (q *Queue[T]) getOrCreateFlow(id flowID, now time.Time) *flow[T] {

@@ -13,13 +13,16 @@ const (
 )
 
 // PaceRefusal returns when a client may be told of a refusal. Clients that retry at once could otherwise occupy every processor.
-func (l *Limiter) PaceRefusal() {
+func (l *Limiter) PaceRefusal() { time.Sleep(l.scheduleRefusal(rand.N(maxRefusalDelay))) }
+
+// scheduleRefusal returns the delay of a refusal. jitter is random and below maxRefusalDelay.
+func (l *Limiter) scheduleRefusal(jitter time.Duration) time.Duration {
 	delay, isScheduled := l.refusals.schedule(1, time.Duration(l.refusalReserve.Load()), maxRefusalDelay)
 	if !isScheduled {
 		// With equal delays, requests that arrived together would keep returning together.
-		delay = maxRefusalDelay + rand.N(maxRefusalDelay)
+		return maxRefusalDelay + jitter
 	}
-	time.Sleep(delay)
+	return delay
 }
 
 func (c *controller) isRefusing() bool { return c.now.Sub(c.lastRefusalTime) <= rateWindow }
