@@ -196,12 +196,12 @@ func (c *readCall) getStreams() *transfer.Streams {
 
 func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 	result.BackendRequests = call.read.GetRequestCount()
-	p.metrics.backendRequests.Observe(int64(result.BackendRequests))
+	p.metrics.backendRequests.Observe(float64(result.BackendRequests))
 	if call.read.GetVersionCount() > 1 {
-		p.metrics.mixedReads.Increment()
+		p.metrics.mixedReads.Inc()
 	}
 	if call.read.HasReceivedCopy() {
-		p.metrics.copyReads.Increment()
+		p.metrics.copyReads.Inc()
 	}
 	if call.CorruptFragments > 0 {
 		p.metrics.corruptFragments.Add(float64(call.CorruptFragments))
@@ -211,7 +211,7 @@ func (p *Proxy) observeRead(call *readCall, result *object.Object) {
 func (p *Proxy) attachBody(request *object.GetRequest, call *readCall, result *object.Object) error {
 	key, state := request.Key, call.read.Result()
 	if call.hasCachedBytes(state) {
-		p.metrics.cacheHits.Increment()
+		p.metrics.cacheHits.Inc()
 		result.Bytes, call.cachedBytes = call.cachedBytes, nil
 		if call.cachedRange != nil {
 			result.Body, call.cachedRange = call.cachedRange, nil

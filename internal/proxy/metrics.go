@@ -5,15 +5,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ecstore/internal/base/admission"
-	"ecstore/internal/base/percpu"
 	"ecstore/internal/protocol"
 )
 
 type metrics struct {
-	backendRequests                  *percpu.Histogram
-	mixedReads, cacheHits, copyReads *percpu.Counter
-	corruptFragments, restoredCopies prometheus.Counter
-	cacheLimit                       prometheus.Gauge
+	backendRequests                         prometheus.Histogram
+	mixedReads, cacheHits, corruptFragments prometheus.Counter
+	copyReads, restoredCopies               prometheus.Counter
+	cacheLimit                              prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -21,20 +20,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	newFrequentCounter := func(name, help string) *percpu.Counter {
-		counter := new(percpu.Counter)
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, counter.GetSum)
-		return counter
-	}
 	return &metrics{
-		backendRequests: percpu.NewHistogram(registerer, 1, prometheus.HistogramOpts{
+		backendRequests: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "ecstore_proxy_read_backend_requests", Help: "Backend requests that a read sent to choose and open its version.",
 			Buckets: []float64{5, 6, 10, 14, 18, 22, protocol.MaxReadRequests},
 		}),
-		mixedReads:       newFrequentCounter("ecstore_proxy_mixed_version_reads_total", "Reads whose servers reported more than one data version."),
-		cacheHits:        newFrequentCounter("ecstore_proxy_cache_hits_total", "Reads that a quorum allowed to use cached bytes."),
+		mixedReads:       newCounter("ecstore_proxy_mixed_version_reads_total", "Reads whose servers reported more than one data version."),
+		cacheHits:        newCounter("ecstore_proxy_cache_hits_total", "Reads that a quorum allowed to use cached bytes."),
 		corruptFragments: newCounter("ecstore_proxy_corrupt_fragments_total", "Fetched fragments that failed their checksums."),
-		copyReads:        newFrequentCounter("ecstore_proxy_whole_copy_reads_total", "Reads that received a whole copy."),
+		copyReads:        newCounter("ecstore_proxy_whole_copy_reads_total", "Reads that received a whole copy."),
 		restoredCopies:   newCounter("ecstore_proxy_restored_whole_copies_total", "Whole copies that reads sent to a server that lacked them."),
 		cacheLimit: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "ecstore_proxy_cache_limit_bytes", Help: "The cache size, less the memory that the cache has yielded to connections and transfers.",

@@ -172,7 +172,7 @@ func (s *Server) endHandler(r *request, err error) {
 		s.sendError(r, err)
 	}
 	duration := s.config.Now().Sub(r.now)
-	s.metrics.durations[r.operation.index].Observe(int64(duration))
+	s.metrics.durations[r.operation.index].Observe(duration.Seconds())
 	if s.bucketMetrics != nil {
 		s.bucketMetrics.recordRequest(r)
 	}
