@@ -119,6 +119,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [The HTTP server of the proxy](http-server.md): why the proxy has its own HTTP server.
 - [Many connections: the cache's copy, a pool of workers, and TLS buffers](http-workers.md): what limited a proxy with thousands of connections.
 - [CPU and garbage per request in the proxy](proxy-hot-path.md): where the proxy's processor time went.
+- [What limits the proxies at saturation](proxy-saturation.md): why processors stay idle, the limit of the sweep interval, and what did not make a request cheaper.
 - [GETs without a goroutine, and batches of requests](request-batches.md): what batching gained in the HTTP server, and the distance that remains to its roofline.
 - [Deciding a read from five equal votes](read-agreement.md): the short path of most reads.
 - [Event loops in the proxy (rejected)](proxy-loop.md): a design that was built and dropped.

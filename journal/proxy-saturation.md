@@ -9,8 +9,8 @@
 
 | Name | Machine | Procedure |
 |---|---|---|
-| Steps | 32 virtual cores of an AMD EPYC, otherwise idle | Switches change every 1.7 s under one load, on 14 servers and 2 proxies with 100,000 keys. Each figure is from one of three clusters, and the histories were not checked. COMMIT_SWITCHES has the switches and `scripts/run-ablations`. |
-| Side by side | 8 cores of a busy Intel Xeon | One cluster has a proxy of each build, and they swap their positions. This resolves about 2%. |
+| Steps | 32 virtual cores of an AMD EPYC, otherwise idle | Switches change every 1.7 s under one load, on 14 servers and 2 proxies with 100,000 keys. Each figure is from one of three clusters, and the histories were not checked. Commit 9ae6ff49 has the switches and `scripts/run-ablations`. |
+| Side by side | The EPYC under "Changes", and otherwise 8 cores of a busy Intel Xeon | One cluster has a proxy of each build, and they swap their positions. This resolves about 0.5% on the EPYC, and 2% on the Xeon. |
 | Instructions | The Xeon | One proxy runs under `valgrind --tool=cachegrind` with 32 clients. The counts of an idle proxy are subtracted. |
 
 ## Where the time goes
@@ -39,7 +39,8 @@ about 80% of the processors divided by the CPU time of an operation, including t
 | All threads of each server on one processor | 126 → 139, 125 → 129 | No. In the next steps one server presumably starved, and both roles cost 45% more |
 
 The sweep interval grew with the utilization up to 3 ms. From about 50 calls on, a larger batch saves nothing, so the interval now ends there, but not below 0.6 ms.
-On `tiles`, sweeps of 0.8 ms gained at most 4%, and those of 1.4 ms as much for less CPU time. The limit of 56 calls gives 1.2 ms at 105,000 operations/s.
+On `tiles`, sweeps of 0.8 ms gained at most 4%, and those of 1.4 ms as much for less CPU time. The limit is 56 calls. With it, the means of alternating steps on `tiles` changed
+by +2, +0 and +4% with 1,024 clients, and by -1, +1 and -4% with 4,096.
 
 **Fewer processors save much CPU time below saturation.** At 80,000/s on `tiles`, 5 instead of 8 lowered a proxy from 140 to 112 CPU-µs, and raised the mean GET from 2.4 to between 3.1 and 4.2 ms.
 A `GOMAXPROCS` that follows the load was not built, because it would trade latency for processor time that nothing else needs, and gain nothing at saturation.
@@ -58,7 +59,30 @@ The 110 most expensive source lines have 20% of the samples together. No single 
 
 ## Changes
 
-OWN_GAINS
+Each row is compared with the one above it, side by side on `atlas`.
+
+| Change | Proxy CPU time, three runs | Thousand instructions | Kept |
+|---|---|---|---|
+| None | | 157 | |
+| A sweep checks each connection once and writes its frames in one loop. One call prefetches for all replies of a read (14b8980e) | +0.1, -0.3, -0.2% | 143 | Yes: the sweep is serial work |
+| The frequent metrics have cache lines for each processor (4a0f25e6) | +0.5, -0.2, +0.1% | 147 | No |
+| One visit of the cache copies the state and the bytes, and a tag update allocates no entry (d0522c73) | +0.3, -0.5, -0.8% | 145 | Yes: it is less code |
+| A fan-out is encoded once, and only its deadline is patched. At high rates fewer replies update the latency estimates (775822da) | -1.5, -0.7, -1.1% | 142 | Yes |
+| All four against none | -3.3, -1.8, -2.2% | | |
+
+The instruction counts vary by about 3,000 between runs. The two parts of the fourth change were not resolved separately.
+
+These are alternating runs on the EPYC with and without all four, the new limit of the sweeps and the generator's fewer threads. Every answer was checked. In the runs marked with an asterisk, the host withheld processor time.
+
+| Thousand operations/s | Without | With |
+|---|---|---|
+| `atlas`, 60,000 keys, 1,024 clients | 101, 88\*, 121 | 128\*, 122, 127 |
+| The same with TLS everywhere, 20,000 keys | 113, 105\*, 109 | 90\*, 117, 119 |
+| `tiles`, 10,000 keys, 1,024 clients | 102, 73\*, 100 | 90\*, 111, 117 |
+| `atlas`, 1 client | 0.98, 0.95\*, 1.11 | 1.10\*, 1.05, 1.14 |
+
+At 5,000 operations/s a proxy took 650 to 672 CPU-µs in both builds, and at saturation on `atlas` it still takes 90 to 93. `tiles` with 4,096 clients varied between 48,000 and 123,000/s in
+those runs of 3 s, mostly with refused changes, and was slower with the changes. The alternating steps above did not confirm that for the sweeps.
 
 ## What did not help
 
@@ -66,8 +90,8 @@ OWN_GAINS
 |---|---|
 | io_uring for 32 reads or writes at once (C program) | A write took 4.4 to 6.1 µs, against 3.5 to 7.5 with system calls. Entering the kernel is a small part. |
 | One processor for a whole proxy, with 64 clients and 2,000 keys | The time outside the kernel's sockets fell by less than a tenth. As [before](batching-by-load.md#no-shards), shards would gain little, so none were built. |
-| Twelve responses back to back, to keep the kernel's code in the cache (COMMIT_SENDS) | -0.7% and +0.4%. A repeated signature check takes 2.3 µs instead of 3.0, which bounds such stages. |
-| Prefetching a resumed request, and keeping the head and the request with the worker (COMMIT_PREFETCH) | -1.4%, -2.1%, 0.0% and -1.0%, which is too little for the address arithmetic |
+| Twelve responses back to back, to keep the kernel's code in the cache (2f3e0a3b) | -0.7% and +0.4%. A repeated signature check takes 2.3 µs instead of 3.0, which bounds such stages. |
+| Prefetching a resumed request, and keeping the head and the request with the worker (6a183ec1) | -1.4%, -2.1%, 0.0% and -1.0%, which is too little for the address arithmetic |
 | Profile-guided optimization, for the third time | +0.1% and +1.7% |
 
-**Wrong guess: the instruction count decides.** It was the reason to try the last row, and to make the sweeps cheaper first.
+**Wrong guess: the instruction count decides.** The first of the changes above removed 9% of the instructions, and no measurable time.
