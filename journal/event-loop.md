@@ -86,6 +86,16 @@ Since 0175d239, the change of a sequential writer and any long batch are committ
 In six alternating pairs without TLS, one client on `tiles` then reached a median of 714 operations/s with the loop, and 680 without. With 1,024 clients the servers took 86 to 104 CPU-µs instead of 93 to 128.
 
 One client with objects of 2 MB was still 3% slower for PUTs and 6% for GETs. A loop then kept its processor from 1% of work, which took a third more processor time for those GETs. The threshold is now 8% (38539fdc).
+These are the medians of six alternating pairs with it, on an undisturbed machine. **One client is about as fast as without the loop, but costs the servers 7 to 13% more.**
+
+| Load | Operations/s without | With | CPU-µs of the servers without | With |
+|---|---|---|---|---|
+| `tiles`, 1 client | 843 | 846 | 2,170 | 2,310 |
+| `tiles`, 5,000/s | | | 1,110 | 1,050 |
+| PUTs of 2 MB, 1 client | 105 | 104 | 14,500 | 16,400 |
+| GETs of 2 MB, 1 client | 445 | 432 | 900 | 1,000 |
+
+The loads with 1,024 clients were not repeated after this last change. Their loops work far above the threshold.
 
 ## The distance to the roofline
 
