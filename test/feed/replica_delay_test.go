@@ -3,10 +3,12 @@ package feed
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -71,8 +73,9 @@ func (r *replication) waitForFailingKeys(keyCount int) {
 	})
 }
 
-// After the outage, each key of the source looks like that of the replica. Only a newer stamp then stops the delayed write.
-func testDelayedWritesOfKeysThatHaveChangedBack(r *replication) {
+// delayWritesAndChangeBack returns four delayed writes, after which each key of the source looks like that of the replica again.
+// No replicator is running then.
+func (r *replication) delayWritesAndChangeBack() *outage {
 	source := r.source
 	for _, key := range []string{"overwritten", "tagged", "recreated"} {
 		source.putObject(key, "first")
@@ -95,11 +98,62 @@ func testDelayedWritesOfKeysThatHaveChangedBack(r *replication) {
 	source.deleteObject("deleted")
 	r.waitForFailingKeys(4)
 	kill()
+	return o
+}
 
+// Only a newer stamp stops the delayed writes.
+func testDelayedWritesOfKeysThatHaveChangedBack(r *replication) {
+	o := r.delayWritesAndChangeBack()
 	r.startReplicator()
 	r.waitUntilCurrent()
 	statuses := o.deliverWrites(r.destination)
 	r.requireEqualObjects()
-	require.Len(source.t, statuses, 4)
-	require.Subset(source.t, []int{http.StatusOK, http.StatusPreconditionFailed}, statuses, "a merge of older tags succeeds without effect")
+	require.Len(r.source.t, statuses, 4)
+	require.Subset(r.source.t, []int{http.StatusOK, http.StatusPreconditionFailed}, statuses, "a merge of older tags succeeds without effect")
+}
+
+// deliverWritesAfterLostEvents lets the delayed writes take effect after the comparison that follows a 410, and returns the progress.
+func (r *replication) deliverWritesAfterLostEvents() replicaProgress {
+	t := r.source.t
+	o := r.delayWritesAndChangeBack()
+	progress, err := r.readProgress(t.Context())
+	require.NoError(t, err)
+	// This also drops the failing keys, as if the replicator had been killed before it stored them.
+	r.source.expireCursor(progress.cursorName)
+	require.Contains(t, r.catchUp(), "the change feed has lost events")
+	r.requireEqualObjects()
+	require.Equal(t, []int{http.StatusOK, http.StatusOK, http.StatusOK, http.StatusNoContent}, slices.Sorted(slices.Values(o.deliverWrites(r.destination))))
+	require.NotEqual(t, r.source.readObjects(), r.destination.readObjects())
+	progress, err = r.readProgress(t.Context())
+	require.NoError(t, err)
+	return progress
+}
+
+func testComparisonIsRepeatedAfterDelayedWritesHaveExpired(r *replication) {
+	t, startTime := r.source.t, time.Now()
+	progress := r.deliverWritesAfterLostEvents()
+	require.WithinRange(t, progress.GapTime, startTime, time.Now())
+	// An earlier gap_time stands for the passing of an hour.
+	stored, err := r.source.feed.LoadStoredCursor(t.Context(), progress.cursorName)
+	require.NoError(t, err)
+	state, err := json.Marshal(map[string]time.Time{"gap_time": progress.GapTime.Add(-time.Hour)})
+	require.NoError(t, err)
+	require.NoError(t, r.source.feed.StoreCursorWithState(t.Context(), stored.Name, stored.Cursor, state))
+
+	r.startReplicator()
+	r.source.WaitUntil("the comparison has been repeated", func() bool {
+		progress, err := r.readProgress(t.Context())
+		return err == nil && progress.GapTime.IsZero()
+	})
+	r.waitUntilCurrent()
+	r.requireEqualObjects()
+}
+
+func testUntilCurrentAndFailbackCompareBeforeDelayedWritesHaveExpired(r *replication) {
+	r.deliverWritesAfterLostEvents()
+	output := r.catchUp()
+	r.requireEqualObjects()
+	require.Contains(r.source.t, output, "a delayed write can still arrive")
+	r.destination.promoteBucket()
+	newReplication(r.destination, r.source).requireRefusal("pass --overwrite to compare all keys")
 }

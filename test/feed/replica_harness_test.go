@@ -91,6 +91,7 @@ type replicaProgress struct {
 	cursorName  string
 	watermark   time.Time
 	ComparedKey *string                `json:"compared_key"`
+	GapTime     time.Time              `json:"gap_time"`
 	FailingKeys []struct{ Key string } `json:"failing_keys"`
 }
 

@@ -31,6 +31,7 @@ func TestReplication(t *testing.T) {
 		"failover": testFailoverAndFailback, "expiry": testComparisonAfterAnExpiredCursor, "refusals": testReplicationRefusals, "prefixes": testReplicationOfPrefixes,
 		"versions": testReplicationOfVersionedBuckets, "older-source": testKeyThatIsOlderInTheSourceKeepsFailing,
 		"delayed": testDelayedWritesOfKeysThatHaveChangedBack, "promotion": testPromotionOfABucketWithAReplicatedPrefix,
+		"repetition": testComparisonIsRepeatedAfterDelayedWritesHaveExpired, "early-comparison": testUntilCurrentAndFailbackCompareBeforeDelayedWritesHaveExpired,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

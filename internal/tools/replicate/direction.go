@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -113,7 +114,8 @@ func (r *Replicator) openCheckpoint(ctx context.Context) (*checkpoint, error) {
 			return nil, err
 		}
 	}
-	if r.Compares && start.ComparedKey == nil {
+	// StopsWhenCurrent precedes a failover, which cannot wait for maxWriteDelay. A delayed write may already have arrived.
+	if (r.Compares || r.StopsWhenCurrent && start.GapTime != nil) && start.ComparedKey == nil {
 		start.ComparedKey, start.ExtraKeyCount = new(""), 0
 	}
 	if start.IsFailingBack {
@@ -149,7 +151,11 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 		return nil, err
 	}
 	r.Logger.Info("starting the first copy", "cursor", r.cursorName)
-	return r.Source.writeCheckpoint(ctx, r.cursorName, &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), WasEmpty: isEmpty}})
+	start := &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), WasEmpty: isEmpty}}
+	if !isEmpty {
+		start.GapTime = new(time.Time) // An earlier replicator may have written the objects.
+	}
+	return r.Source.writeCheckpoint(ctx, r.cursorName, start)
 }
 
 // beginFailback gives each key that the destination has changed since reverse the state of the source. The source's feed has
@@ -170,7 +176,7 @@ func (r *Replicator) beginFailback(ctx context.Context, promotion, reverse *chec
 	}
 	summary := job.GetSummary()
 	differenceCount := summary.Copied + summary.Retagged + summary.Deleted + int64(len(start.FailingKeys))
-	needsComparison := hasExpired || reverse.ComparedKey != nil || reverse.ExtraKeyCount > 0
+	needsComparison := hasExpired || reverse.ComparedKey != nil || reverse.GapTime != nil || reverse.ExtraKeyCount > 0
 	for _, failing := range start.FailingKeys {
 		r.ReportDiscardedKey(failing.Key)
 	}

@@ -28,10 +28,17 @@ const (
 	// supervisionInterval is that of the check of the direction, and of the copy of the settings.
 	supervisionInterval = 5 * time.Second
 	comparisonBatchSize = 100
+	// maxWriteDelay exceeds the time from the signing of a write to its effect. A signature is valid for 15 minutes, the
+	// signer's clock can be 15 minutes ahead, and the remainder covers the body and the commit.
+	maxWriteDelay = 35 * time.Minute
 )
 
-// errCurrent ends a run with StopsWhenCurrent.
-var errCurrent = errors.New("the destination is current")
+var (
+	// errCurrent ends a run with StopsWhenCurrent.
+	errCurrent = errors.New("the destination is current")
+	// errRepetitionDue ends a session once maxWriteDelay has passed since state.GapTime.
+	errRepetitionDue = errors.New("the comparison has to be repeated")
+)
 
 // Config configures a Replicator.
 type Config struct {
@@ -103,14 +110,23 @@ func (r *Replicator) Run(ctx context.Context) error {
 	}
 	for target := start.storedTime; ; {
 		err = r.runSession(ctx, start, target)
-		if errors.Is(err, errCurrent) {
+		current := r.getCheckpoint()
+		next := &checkpoint{position: current.position, state: state{ComparedKey: new(""), FailingKeys: current.FailingKeys}}
+		switch {
+		case errors.Is(err, errCurrent):
+			if current.GapTime != nil {
+				r.Logger.Warn("a delayed write can still arrive; run the command again after its deadline", "deadline", current.GapTime.Add(maxWriteDelay))
+			}
 			return nil
-		} else if !feedclient.HasCode(err, s3err.CursorExpired) {
+		case errors.Is(err, errRepetitionDue):
+			r.Logger.Info("all keys will be compared again, because no delayed write can follow the last comparison any more")
+		case feedclient.HasCode(err, s3err.CursorExpired):
+			r.Logger.Warn("the change feed has lost events, so all keys will be compared", "error", err)
+			// The new cursor precedes the listings, which therefore show every change that has no event after it.
+			next.position, next.GapTime = position{value: feedapi.CursorNow}, new(time.Time)
+		default:
 			return err
 		}
-		r.Logger.Warn("the change feed has lost events, so all keys will be compared", "error", err)
-		// The new cursor precedes the listings, which therefore show every change that has no event after it.
-		next := &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), FailingKeys: r.getCheckpoint().FailingKeys}}
 		start, err = r.Source.writeCheckpoint(ctx, r.cursorName, next)
 		if err != nil {
 			return err
@@ -220,6 +236,7 @@ func (r *Replicator) getCheckpoint() *checkpoint {
 	isComparing, changes, comparisons := s.isComparing.Load(), s.changes.getProgress(), s.comparisons.getProgress()
 	current := &checkpoint{position: changes.passed, state: state{
 		FailingKeys: append(changes.failingKeys, comparisons.failingKeys...), ExtraKeyCount: s.extraKeyOffset + r.comparisonJob.GetSummary().Extra,
+		GapTime: s.start.GapTime,
 	}}
 	if isComparing {
 		current.ComparedKey, current.WasEmpty = &comparisons.passed.value, s.start.WasEmpty
@@ -244,7 +261,10 @@ func (r *Replicator) storeCheckpoints(ctx context.Context, target time.Time) err
 			return fmt.Errorf("store the cursor: %w", err)
 		case err != nil:
 			r.Logger.Warn("the cursor could not be stored, which will be retried", "error", err)
-		case r.StopsWhenCurrent && current.ComparedKey == nil && current.watermark.After(target):
+		case current.ComparedKey != nil:
+		case current.GapTime != nil && current.watermark.Sub(*current.GapTime) > maxWriteDelay:
+			return errRepetitionDue
+		case r.StopsWhenCurrent && current.watermark.After(target):
 			return describeCompletion(current)
 		}
 	}

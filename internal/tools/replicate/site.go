@@ -106,6 +106,9 @@ type state struct {
 	// ExtraKeyCount counts the keys that the latest comparison has found only in the destination, and has kept.
 	ExtraKeyCount int64        `json:"extra_key_count,omitempty"`
 	FailingKeys   []failingKey `json:"failing_keys,omitempty"`
+	// GapTime is the source's time at which the cursor has skipped events. Without them, nothing refuses a delayed write of a key that
+	// has changed back, so a comparison has to begin maxWriteDelay later. That sets it to nil. The zero time is loaded as storedTime.
+	GapTime *time.Time `json:"gap_time,omitempty"`
 	// IsFailingBack says that the cursors of the earlier direction have yet to be deleted.
 	IsFailingBack bool `json:"is_failing_back,omitempty"`
 }
@@ -127,6 +130,9 @@ func (s *Site) loadCheckpoint(ctx context.Context, name string) (*checkpoint, er
 	loaded := &checkpoint{position: position{stored.Cursor, stored.Watermark}, storedTime: stored.StoredTime}
 	if err == nil && stored.State != nil {
 		err = json.Unmarshal(stored.State, &loaded.state)
+	}
+	if loaded.GapTime != nil && loaded.GapTime.IsZero() {
+		loaded.GapTime = &stored.StoredTime
 	}
 	return loaded, err
 }

@@ -16,7 +16,7 @@ type Status struct {
 	bucketcopy.Summary
 	// Lag is the age of the oldest change that the destination may lack, apart from the keys after ComparedKey.
 	Lag time.Duration
-	// ComparedKey is nil unless a comparison is in progress.
+	// ComparedKey is nil unless a comparison is in progress, or waits for its repetition.
 	ComparedKey                                 *string
 	QueuedCount, FailingKeyCount, ExtraKeyCount int64
 }
@@ -35,6 +35,9 @@ func (r *Replicator) GetStatus() Status {
 		status.Lag = max(status.Lag, time.Since(failing.Since))
 	}
 	status.ComparedKey, status.ExtraKeyCount = current.ComparedKey, current.ExtraKeyCount
+	if current.GapTime != nil {
+		status.ComparedKey = cmp.Or(current.ComparedKey, new(""))
+	}
 	status.QueuedCount, status.FailingKeyCount = int64(s.changes.getProgress().queuedCount), int64(len(current.FailingKeys))
 	return status
 }
@@ -53,7 +56,7 @@ func (r *Replicator) RegisterMetrics(registerer prometheus.Registerer) {
 	addGauge("queued_keys", "Changed keys that wait or are in progress.", func(s Status) float64 { return float64(s.QueuedCount) })
 	addGauge("failing_keys", "Keys that keep failing, and are stored with the cursor.", func(s Status) float64 { return float64(s.FailingKeyCount) })
 	addGauge("extra_keys", "Keys that the latest comparison has found only in the destination, and has kept.", func(s Status) float64 { return float64(s.ExtraKeyCount) })
-	addGauge("comparison_in_progress", "1 during the first copy or another comparison of all keys.", func(s Status) float64 {
+	addGauge("comparison_in_progress", "1 during the first copy or another comparison of all keys, and until its repetition.", func(s Status) float64 {
 		if s.ComparedKey != nil {
 			return 1
 		}
