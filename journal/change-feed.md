@@ -103,3 +103,6 @@ Before the prefix was compared in the decoder, that lag was 7.6 and 11.8 s in tw
 | 4 servers restart | 1.4 s, at most 6.2 s |
 | 3 servers are paused | 3.2 s |
 | Writers overload the cluster (`rerender`) | 8.5 s |
+
+A new feed reported a lag of 11 s directly after an `enable` that took 2 s, so its watermark was older than the feed. The cause is inferred from the code, and not traced. A watermark is limited to the date of its checkpoint.
+A conditional write that sees an unfinished one, such as the losing claim of another proxy, is dated 9 s before that. The error only overstates the lag, and ended within two seconds, so it was left.

@@ -107,7 +107,7 @@ type state struct {
 	ExtraKeyCount int64        `json:"extra_key_count,omitempty"`
 	FailingKeys   []failingKey `json:"failing_keys,omitempty"`
 	// GapTime is the source's time at which the cursor has skipped events. Without them, nothing refuses a delayed write of a key that
-	// has changed back, so a comparison has to begin maxWriteDelay later. That sets it to nil. The zero time is loaded as storedTime.
+	// has changed back, so a comparison has to begin maxWriteDelay later. That sets it to nil. The zero time stands for that of the write.
 	GapTime *time.Time `json:"gap_time,omitempty"`
 	// IsFailingBack says that the cursors of the earlier direction have yet to be deleted.
 	IsFailingBack bool `json:"is_failing_back,omitempty"`
@@ -117,7 +117,7 @@ type state struct {
 type checkpoint struct {
 	position
 	state
-	// storedTime is the servers' time of its write.
+	// storedTime is not before the servers' time of its write.
 	storedTime time.Time
 }
 
@@ -127,7 +127,8 @@ func (s *Site) loadCheckpoint(ctx context.Context, name string) (*checkpoint, er
 	if feedclient.HasCode(err, s3err.NoSuchCursor) || feedclient.HasCode(err, s3err.NoSuchChangeFeed) {
 		return nil, nil
 	}
-	loaded := &checkpoint{position: position{stored.Cursor, stored.Watermark}, storedTime: stored.StoredTime}
+	// A write that overlaps another, such as that of a second replicator, is dated a second earlier.
+	loaded := &checkpoint{position: position{stored.Cursor, stored.Watermark}, storedTime: stored.StoredTime.Add(time.Second)}
 	if err == nil && stored.State != nil {
 		err = json.Unmarshal(stored.State, &loaded.state)
 	}
