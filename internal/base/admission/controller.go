@@ -32,6 +32,8 @@ type controller struct {
 	schedulingDelay float64
 	// saturatedCount counts the latest consecutive measurements that have shown saturation.
 	saturatedCount int
+	// hasPausedInBacklog is set if a pause has ended since the present backlog began.
+	hasPausedInBacklog bool
 
 	// capacity is that of the limited operations, except during a pause. peakUse is the highest recent cost of those that run.
 	capacity, peakUse float64
@@ -73,6 +75,7 @@ func (c *controller) adjustLimits() {
 	updatePeak(&c.schedulingDelay, float64(max(elapsed-adjustmentInterval, 0)), elapsed, viewerWindow)
 	c.summarizeFlows(elapsed)
 	c.measureLatency()
+	c.hasPausedInBacklog = c.hasPausedInBacklog && c.hasBacklog()
 	c.updateTrial(previous)
 	c.updateCalibration(previous)
 	switch {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 var floodDuration = flag.Duration("flood-duration", 5*time.Minute, "simulated duration of the first flood of TestLongFloodStaysLimited")
@@ -21,8 +23,7 @@ func TestFloodsDoNotDelayAnotherBucket(t *testing.T) {
 				for index := range testCase.floodCount {
 					loads = append(loads, c.startClosedLoop(&modelLoad{tenant: otherTenant * Tenant(1+index)}, testCase.clientCount))
 				}
-				// Clients that repeat their refused requests can get one trial.
-				start := measureLoad(4*time.Second, loads[0])
+				start := measureLoad(time.Second, loads[0])
 				assert.Zero(t, start.refusalCount)
 				results := measureLoads(5*time.Second, loads...)
 				assert.Less(t, results[0].getLatency(1), 2*(c.latency+c.serviceTime))
@@ -137,7 +138,7 @@ func TestNewLoadThatFitsIsServed(t *testing.T) {
 				assert.Zero(t, measureLoad(25*time.Second, load).refusalCount)
 				// The rate of bulk work varies by 6% between periods of 2 s.
 				result := measureLoad(10*time.Second, load)
-				assert.Greater(t, result.getRate(), 0.94*float64(testCase.rate))
+				assert.Greater(t, result.getRate(), 0.97*float64(testCase.rate))
 				assert.Less(t, result.getLatency(1), testCase.maxLatency)
 			})
 		})
@@ -161,20 +162,38 @@ func TestOverloadOfTheOnlyBucketKeepsTheThroughput(t *testing.T) {
 		result := measureLoad(6*time.Second, c.startClosedLoop(&modelLoad{tenant: mainTenant}, 4000))
 		assert.InEpsilon(t, 5000, result.getRate(), 0.02)
 		assert.Positive(t, result.refusalCount)
-		// The capacity exceeds its floor for a moment after each pause.
-		assert.Less(t, c.runningCost.Load(), int64(saturatedCapacity*3/2))
+		assert.LessOrEqual(t, c.runningCost.Load(), int64(saturatedCapacity))
 	})
+}
+
+func (c *modelCluster) startTenants(tenantCount, clientsPerTenant int) {
+	for index := range tenantCount {
+		c.startClosedLoop(&modelLoad{tenant: Tenant(index * PriorityCount)}, clientsPerTenant)
+	}
 }
 
 func TestOverloadOfManyBucketsIsShed(t *testing.T) {
 	t.Parallel()
 	runModel(t, &modelCluster{serviceTime: 200 * time.Microsecond, latency: time.Millisecond}, func(t *testing.T, c *modelCluster) {
-		for index := range 400 {
-			c.startClosedLoop(&modelLoad{tenant: Tenant(index * PriorityCount)}, 10)
+		c.startTenants(400, 10)
+		// The last pause began at 4 s. TestKnownIssuePauseRaisesTheCapacityOfAnOverload covers the time after it.
+		time.Sleep(5500 * time.Millisecond)
+		assert.LessOrEqual(t, c.runningCost.Load(), int64(saturatedCapacity))
+	})
+}
+
+// The capacity grows until the latency shows the operations that have started after the pause.
+func TestKnownIssuePauseRaisesTheCapacityOfAnOverload(t *testing.T) {
+	t.Parallel()
+	runModel(t, &modelCluster{serviceTime: 200 * time.Microsecond, latency: time.Millisecond}, func(t *testing.T, c *modelCluster) {
+		c.startTenants(400, 10)
+		time.Sleep(4 * time.Second)
+		var peakCost int64
+		for range pauseInterval / adjustmentInterval {
+			time.Sleep(adjustmentInterval)
+			peakCost = max(peakCost, c.runningCost.Load())
 		}
-		time.Sleep(5 * time.Second)
-		// The capacity exceeds its floor for a moment after each pause.
-		assert.Less(t, c.runningCost.Load(), int64(saturatedCapacity*3/2))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, peakCost, int64(saturatedCapacity)) })
 	})
 }
 

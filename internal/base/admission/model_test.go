@@ -44,6 +44,8 @@ type modelLoad struct {
 	clientDelay time.Duration
 	// retryCount further attempts follow a refusal, with backoff.
 	retryCount int
+	// proxyIndexes, if not nil, lists the proxies that the clients use in turn.
+	proxyIndexes []int
 
 	stop         context.CancelFunc
 	requestCount atomic.Int64
@@ -100,7 +102,11 @@ func (c *modelCluster) serveOperation(cost int64) {
 
 // attemptRequest reports whether the request was answered.
 func (c *modelCluster) attemptRequest(load *modelLoad, priority Priority) bool {
-	limiter := c.limiters[int(load.requestCount.Add(1))%len(c.limiters)]
+	index := int(load.requestCount.Add(1))
+	if load.proxyIndexes != nil {
+		index = load.proxyIndexes[index%len(load.proxyIndexes)]
+	}
+	limiter := c.limiters[index%len(c.limiters)]
 	if priority == PriorityBulk || priority == PriorityListing {
 		request := Request{Tenant: load.tenant, Priority: priority, Cost: load.cost}
 		if priority == PriorityListing {

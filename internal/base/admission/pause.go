@@ -10,7 +10,7 @@ import (
 
 const (
 	// All proxies pause at the multiples of pauseInterval on the wall clock. One that paused alone would take the others'
-	// load for the base, and the proxies would raise each other's targets without bound. Without a queue, and in a trial, they pause less often.
+	// load for the base, and the proxies would raise each other's targets without bound. Without a queue, they pause less often.
 	pauseInterval, rarePauseInterval = 2 * time.Second, 8 * time.Second
 	// minPeriodicPause covers the differences between their clocks, and between the times in which their operations drain.
 	minPeriodicPause = 30 * time.Millisecond
@@ -47,7 +47,7 @@ func (c *controller) hasBacklog() bool {
 // isPeriodicPauseDue reports whether the time of a periodic pause has come since previous.
 func (c *controller) isPeriodicPauseDue(previous time.Time) bool {
 	interval := pauseInterval
-	if !c.hasQueue() || c.trial.isActive {
+	if !c.hasQueue() {
 		interval = rarePauseInterval
 	}
 	return c.hasBacklog() && c.followsLatency() && !c.isUsualMix() && c.latency > 0 && c.hasPassedMultiple(interval, previous)
@@ -66,12 +66,13 @@ func (c *controller) isLatencyUnexplained() bool {
 	return c.latency > 2*c.getHighTarget()
 }
 
+// mayServersLag reports whether viewers exceed the high target, and the pause that shows the cause is still to come.
+func (c *controller) mayServersLag() bool {
+	return !c.hasPausedInBacklog && c.load.viewerRate > 0 && !c.isUsualMix() && c.latency > c.getHighTarget()
+}
+
 func (c *controller) startPause(isPeriodic bool) {
 	c.pause = pause{startTime: c.now, isPeriodic: isPeriodic}
-	// The queue that grows meanwhile must not end a trial.
-	if isPeriodic {
-		c.trial.restartInterval(c.now)
-	}
 	c.limiter.sampler.discardSamples()
 	c.limiter.limited.SetCapacity(0)
 }
@@ -82,7 +83,7 @@ func (c *controller) continuePause() {
 		c.limiter.limited.admitBeyondCapacity(PriorityInteractive, minSampleCount)
 	}
 	if c.latency == 0 || c.haveReadsStopped() || c.measurementTime.Equal(c.now) && c.evaluatePause() {
-		c.pause, c.saturatedCount = pause{}, 0
+		c.pause, c.saturatedCount, c.hasPausedInBacklog = pause{}, 0, true
 	}
 }
 

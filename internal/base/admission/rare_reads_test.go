@@ -40,7 +40,7 @@ func TestLagBesideRareReadsCausesNoRefusal(t *testing.T) {
 	}
 }
 
-// The first measurement of such a proxy includes the queue of the flood. The flood has a usual rate by then, so its target is twice that of saturation.
+// The first measurement of such a proxy includes the queue of the flood.
 func TestFloodOfWritesThatPrecedesEveryReadIsLimited(t *testing.T) {
 	t.Parallel()
 	runModel(t, newWriteModel(1), func(t *testing.T, c *modelCluster) {
@@ -49,7 +49,7 @@ func TestFloodOfWritesThatPrecedesEveryReadIsLimited(t *testing.T) {
 		viewers := c.startViewers(mainTenant, 1000)
 		results := measureLoads(4*time.Second, viewers, writers)
 		assert.Zero(t, results[0].refusalCount)
-		assert.Less(t, results[0].getLatency(0.5), 2*(2*c.latency+saturationMargin+highTargetMargin))
+		assert.Less(t, results[0].getLatency(0.5), 5*c.latency+2*saturationMargin)
 		assert.Greater(t, results[1].getRate(), 0.8*3800)
 	})
 }

@@ -46,7 +46,7 @@ func (c *controller) adjustRefusals(elapsed time.Duration) {
 	c.limiter.refusals.rate.Store(int64(c.refusalRate))
 	c.limiter.refusalReserve.Store(int64(reserve))
 	// Refusals begin only once the load is known to be the cause and not to fit, and never for saturatedCapacity clients.
-	isUndecided := c.pause.isActive() && c.isSaturated() || c.trial.isActive || c.isStarved()
+	isUndecided := c.pause.isActive() && c.isSaturated() || c.trial.isActive || c.isStarved() || c.mayServersLag()
 	if c.hasBacklog() && (isUndecided || c.load.limitedPendingCount <= saturatedCapacity) {
 		c.postponeRefusals((excessPeriodCount + 1) * rateWindow)
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"ecstore/internal/testutil/knownissue"
 )
 
 // newWriteModel serves 20,000 reads or 4,000 writes a second.
@@ -26,19 +28,65 @@ func TestFloodOfWritesAtMostDoublesTheLatencyOfViewers(t *testing.T) {
 				writers := c.startOpenLoop(newWriters(), testCase.factor*remainingWriteRate)
 				start := measureLoad(time.Second, viewers)
 				assert.Zero(t, start.refusalCount)
-				// The smaller floods may fit for all that the first latencies show, so they get a trial at the high target.
 				assert.Less(t, start.getLatency(1), 80*time.Millisecond)
-
-				assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(1), 80*time.Millisecond)
+				if testCase.factor == 2 {
+					// TestKnownIssueTrialOfAFloodDelaysViewers has the stricter bound for this time.
+					trial := measureLoad(2*time.Second, viewers)
+					assert.Zero(t, trial.refusalCount)
+					assert.Less(t, trial.getLatency(1), 80*time.Millisecond)
+				}
 
 				results := measureLoads(7*time.Second, viewers, writers)
 				assert.Zero(t, results[0].refusalCount)
-				assert.Less(t, results[0].getLatency(0.99), 2*usual.getLatency(0.99)+c.latency/4)
+				assert.Less(t, results[0].getLatency(0.99), 2*usual.getLatency(0.99))
 				assert.Greater(t, results[1].getRate(), 0.8*remainingWriteRate)
 				assert.Positive(t, results[1].refusalCount)
 			})
 		})
 	}
+}
+
+// The first latencies of a flood at twice the capacity do not show that it cannot fit, so it gets a trial at the high target.
+func TestKnownIssueTrialOfAFloodDelaysViewers(t *testing.T) {
+	t.Parallel()
+	runModel(t, newWriteModel(1), func(t *testing.T, c *modelCluster) {
+		viewers := c.startViewers(mainTenant, 5000)
+		usual := measureLoad(time.Second, viewers)
+		c.startOpenLoop(newWriters(), 6000)
+		time.Sleep(time.Second)
+		latency := measureLoad(7*time.Second, viewers).getLatency(0.99)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, latency, 2*usual.getLatency(0.99)) })
+	})
+}
+
+// Only the first proxy starts a trial. If it skipped the periodic pause, the second would take its load for a lag.
+func TestTrialOfOneProxyDoesNotRaiseTheBaseOfAnother(t *testing.T) {
+	t.Parallel()
+	for _, writeRate := range []int{4000, 8000} {
+		runModel(t, newWriteModel(2), func(t *testing.T, c *modelCluster) {
+			viewers := c.startOpenLoop(&modelLoad{tenant: mainTenant, proxyIndexes: []int{0, 0, 0, 1}}, 5000)
+			time.Sleep(5 * time.Second)
+			c.startOpenLoop(&modelLoad{tenant: mainTenant, priority: PriorityWrite, proxyIndexes: []int{0, 0, 1}}, writeRate)
+			assert.Less(t, measureLoad(10*time.Second, viewers).getLatency(1), 80*time.Millisecond, "write_rate=%d", writeRate)
+			assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(0.5), 2*(c.latency+c.serviceTime), "write_rate=%d", writeRate)
+		})
+	}
+}
+
+// The latency exceeds the high target, but is too low to start a pause before the periodic one.
+func TestKnownIssueShortLagDelaysWritesUntilAPause(t *testing.T) {
+	t.Parallel()
+	runModel(t, newWriteModel(1), func(t *testing.T, c *modelCluster) {
+		const lag = 40 * time.Millisecond
+		c.startViewers(mainTenant, 2000)
+		writers := c.startOpenLoop(newWriters(), 1500)
+		time.Sleep(3100 * time.Millisecond)
+		c.lag.Store(int64(lag))
+		start := measureLoad(5*time.Second, writers)
+		assert.Zero(t, start.refusalCount)
+		assert.Less(t, measureLoad(time.Second, writers).getLatency(1), 2*lag+2*modelCommitDelay)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, start.getLatency(0.99), 4*lag+2*modelCommitDelay) })
+	})
 }
 
 func TestClosedLoopOfWritesYieldsToViewers(t *testing.T) {
@@ -123,8 +171,7 @@ func TestWritersRegainTheirRateWhenServersStartToLagDuringAFlood(t *testing.T) {
 			assert.Greater(t, measureLoad(2*time.Second, writers).getRate(), 0.8*3000, "lag=%s", lag)
 			c.lag.Store(0)
 			time.Sleep(4 * time.Second)
-			// A trial can take 2 s of this.
-			assert.Less(t, measureLoad(8*time.Second, viewers).getLatency(0.5), 2*(c.latency+c.serviceTime), "lag=%s", lag)
+			assert.Less(t, measureLoad(2*time.Second, viewers).getLatency(0.5), 2*(c.latency+c.serviceTime), "lag=%s", lag)
 		})
 	}
 }
