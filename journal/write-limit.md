@@ -48,6 +48,8 @@ Each answers a question that one proxy cannot read from a latency: whether the l
 | A starved proxy joined the trial of another at once. Their trials then ended in turn, and restarted each other | It joins after 2 s, which no failing trial outlasts |
 | A high target of six times the base turned one wrong base into a far higher one at the next proxy | It is twice the base plus 20 ms |
 
+Two further faults are in [a bug file](bugs/proxies-raise-each-others-base.md).
+
 ## Measurements
 
 A machine with 32 cores held 14 servers, two proxies and the generator, with 20,000 tiles. Every answer was checked, and no viewer was refused. Old and new builds alternated.
