@@ -11,4 +11,5 @@ when the response ended. A pipelined request can still be in the kernel's buffer
 **Fix.** The client must have acknowledged the previous response, as for an unconditional change. That replaces the check of the input buffer. It costs one `ioctl` for each
 conditional change that omits its probe, and no round trip, because a request that follows the response carries the acknowledgement.
 
-**Test.** `TestPipelinedChangeReplacesNoVersionOfAnUnacknowledgedResponse`, with a mutant.
+**Test.** `TestPipelinedChangeReplacesNoVersionOfAnUnacknowledgedResponse`, with a mutant. On real processes, that mutant gives 44 violations in
+`TestAbandonedRequestReplacesNoLaterChangeOfAVersionedBucket`, for PUTs, copies, completions and both kinds of deletion.

@@ -130,7 +130,12 @@ func (c *Client) CopyObjectIf(key string, size int64, condition Condition) {
 	if !source.isSuccess() || condition == (Condition{}) {
 		return
 	}
-	r := newWrite(key, size, condition)
+	c.copyWrite(source, key, condition)
+}
+
+// copyWrite copies the object of source, which no other request writes, to key.
+func (c *Client) copyWrite(source *Request, key string, condition Condition) {
+	r := newWrite(key, source.Content.Size, condition)
 	r.Content = source.Content
 	c.recordCopy(r, &s3.CopyObjectInput{
 		CopySource: aws.String(c.Bucket + "/" + source.Key), TaggingDirective: types.TaggingDirectiveReplace, Tagging: r.formatTagging(),
