@@ -130,6 +130,7 @@ Older files use [older terms](../README.md).
 ## Overload and slow links
 
 - [The limiter stalled writers beside rare reads, and ignored a flood that preceded every read](limiter-misjudges-rare-reads.md)
+- [Proxies raised each other's base during a flood](proxies-raise-each-others-base.md)
 - [The proxies' shares of a flood diverged](flood-shares-of-proxies-diverge.md)
 - [Large transfers did not yield if they preceded the viewers or outlasted a lag](bulk-work-keeps-a-high-base.md)
 - [Two signals of congestion slowed changes without a congestion](overload-signals-outlast-their-cause.md)
