@@ -86,6 +86,17 @@ Single runs of the final code gave these figures:
 - Beside 32 clients that write 2 MB objects, `atlas` had a GET p99 of 6.4 ms against 4.9. The 14.6 above had a share for bulk work that followed the viewers' peak rate.
 - **`atlas` at 90,000/s, tripled for 3 s with two retries, still had a p99 above 1 s six seconds later.** The generator shared the processors and sent 1.5 s late. The old code was not run, and neither was `scripts/sweep-bursts`.
 
+### Bursts and 4,096 clients
+
+d98cd77c and 9db73ba2 alternated three times. The host withheld processor time, from the new code far more (153 to 376 s a run, against 23 to 302), so these runs rank neither.
+
+| Load | Before | After |
+|---|---|---|
+| A shortened `scripts/sweep-bursts cpu` with `atlas` at 67% of the capacity, tripled for 3 s: recovery | Over 10 s twice, and 10 s | Over 10 s twice, and 5 s |
+| `tiles` with 4,096 clients for 3 s: unanswered requests | 2,929, 16,822 and 2,897 | None |
+
+Neither version keeps the earlier promise of 5 s at that load, so the manual no longer makes it. The cause was not isolated, and lower loads were not run.
+
 ### Where viewers wait in a flood
 
 A histogram in the proxy gave a median of 1.5 to 2 ms and a p99 of 5.5 to 10 ms. The generator saw 10 to 17 ms. About 1% of the reads had hedged, and they were half or more of the slowest percent: a tenth of the routes had one server marked as slow.
