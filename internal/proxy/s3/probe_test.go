@@ -71,8 +71,7 @@ func TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted(t *testing.T) {
 }
 
 // The response to the first DELETE proves that the client was connected, but only before the later PUT.
-//
-//mutation:requires a local bound needs a later reading
+// If the order of the replies leaves fewer than 10 clock readings, the change probes in any case, so the mutant has a script instead.
 func TestChangeOnAReusedConnectionReplacesNoLaterPut(t *testing.T) {
 	t.Parallel()
 	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now)
