@@ -28,6 +28,15 @@ The same cursor gives the failback its start, so it needs no listing.
 
 Lifecycle rules were first to be copied as they are. The replica would then have gone on expiring objects after the source had dropped a rule, and no event would have restored them. They are stored disabled, under IDs from which a promotion restores them without the source.
 
+## Delayed writes after a gap
+
+A review found that a cursor which skips events also skips the event that would fence a delayed write. A comparison writes nothing for a key that is equal or absent on both sides, so all keys are compared again 35 minutes later.
+
+A first copy into an empty destination was exempt at first. But an earlier replicator's first PUT can still be delayed when its cursor is deleted, and the replica then kept a deleted object silently. Nothing shows that such a
+replicator has existed, because its feed can be deleted too. Every first copy is now repeated, which costs one more comparison. `TestReplication/empty-destination` failed before.
+
+A repetition that reaches such a key over an hour after its deletion finds no tombstone. It keeps the key, and counts it in `extra_keys` with a warning. Deleting it was rejected, because the key looks like the last copy of a lost object.
+
 ## Evidence
 
 The simulator ran the 3,493 replica seeds among 9,000 seeds from 563579500005 on without a violation, and a script requires each of the four rules.

@@ -144,7 +144,7 @@ func BenchmarkReplication(benchmark *testing.B) {
 		status, err := b.readStatus()
 		return err == nil && status.Copied > 0
 	})
-	b.measurePhase("first copy", func(status replicate.Status) bool { return status.ComparedKey == nil })
+	b.measurePhase("first copy", func(status replicate.Status) bool { return status.Copied >= int64(*replicationKeyCount) })
 	for rate := range strings.SplitSeq(*replicationRates, ",") {
 		b.measureLoad(rate+"/s", b.startLoad("--rate", rate, "--duration", replicationDuration.String(), "--resume-history", b.historyPath))
 	}

@@ -3,7 +3,6 @@ package feed
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -14,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/s3api/feedapi"
 )
 
 // outage is a proxy that answers 503 for every object, and keeps the first write of each key for a later delivery.
@@ -133,13 +134,44 @@ func testComparisonIsRepeatedAfterDelayedWritesHaveExpired(r *replication) {
 	t, startTime := r.source.t, time.Now()
 	progress := r.deliverWritesAfterLostEvents()
 	require.WithinRange(t, progress.GapTime, startTime, time.Now())
-	// An earlier gap_time stands for the passing of an hour.
-	stored, err := r.source.feed.LoadStoredCursor(t.Context(), progress.cursorName)
-	require.NoError(t, err)
-	state, err := json.Marshal(map[string]time.Time{"gap_time": progress.GapTime.Add(-time.Hour)})
-	require.NoError(t, err)
-	require.NoError(t, r.source.feed.StoreCursorWithState(t.Context(), stored.Name, stored.Cursor, state))
+	r.requireRepairByRepetition()
+}
 
+// checkRepetitionOfFirstCopy delivers the PUT of an earlier replicator after a first copy that found its key absent on both sides.
+func (r *replication) checkRepetitionOfFirstCopy(hasDestinationObject bool) {
+	source, t, interrupted := r.source, r.source.t, *r
+	o, location := r.startOutage()
+	interrupted.destinationLocation = location
+	source.putObject("deleted", "first")
+	interrupted.requireRefusal("except for 1 keys that keep failing")
+	progress, err := r.readProgress(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, source.feed.DeleteCursor(t.Context(), progress.cursorName))
+	source.deleteObject("deleted")
+	// The new cursor must follow the event of the deletion.
+	deletionTime := time.Now()
+	source.WaitUntil("the feed has passed the deletion", func() bool {
+		page, err := source.feed.ReadPage(t.Context(), feedapi.CursorNow, "", 0)
+		return err == nil && page.Watermark.After(deletionTime)
+	})
+	source.putObject("tile", "source")
+	if hasDestinationObject {
+		r.destination.putObject("tile", "destination")
+	}
+	r.catchUp("--overwrite")
+	r.requireEqualObjects()
+	require.Equal(t, []int{http.StatusOK}, o.deliverWrites(r.destination))
+	require.Contains(t, r.destination.readObjects(), "deleted")
+	r.requireRepairByRepetition()
+}
+
+// requireRepairByRepetition starts a replicator with a gap_time that is an hour earlier, which stands for the passing of that hour.
+func (r *replication) requireRepairByRepetition() {
+	t := r.source.t
+	progress, err := r.readProgress(t.Context())
+	require.NoError(t, err)
+	require.NotZero(t, progress.GapTime, "no repetition is scheduled")
+	r.replaceState(map[string]any{"gap_time": progress.GapTime.Add(-time.Hour)})
 	r.startReplicator()
 	r.source.WaitUntil("the comparison has been repeated", func() bool {
 		progress, err := r.readProgress(t.Context())

@@ -32,6 +32,8 @@ func TestReplication(t *testing.T) {
 		"versions": testReplicationOfVersionedBuckets, "older-source": testKeyThatIsOlderInTheSourceKeepsFailing,
 		"delayed": testDelayedWritesOfKeysThatHaveChangedBack, "promotion": testPromotionOfABucketWithAReplicatedPrefix,
 		"repetition": testComparisonIsRepeatedAfterDelayedWritesHaveExpired, "early-comparison": testUntilCurrentAndFailbackCompareBeforeDelayedWritesHaveExpired,
+		"empty-destination":    func(r *replication) { r.checkRepetitionOfFirstCopy(false) },
+		"nonempty-destination": func(r *replication) { r.checkRepetitionOfFirstCopy(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,6 +99,7 @@ func testFailoverAndFailback(forward *replication) {
 	require.Contains(t, b.RunCommand("key", "import", keysPath), "Imported 0 keys")
 	forward.destinationKey = b.createKey()
 	forward.catchUp()
+	forward.skipRepetition()
 	forward.requireEqualObjects()
 	suspendedRules := []string{"replica-suspended:drafts Disabled expires=true", "replica-partial:drafts Enabled expires=false"}
 	require.Equal(t, suspendedRules, b.listLifecycleRules())
@@ -220,6 +223,7 @@ func testReplicationOfPrefixes(r *replication) {
 		source.putObject(key, "first")
 	}
 	catchUp()
+	r.skipRepetition()
 	source.putObject("14//c+%2F ü", "first")
 	source.putObject("15/a", "first")
 	source.deleteObject("14/b")
@@ -275,6 +279,7 @@ func testKeyThatIsOlderInTheSourceKeepsFailing(r *replication) {
 	source, t := r.source, r.source.t
 	source.putObject("tile", "first")
 	r.catchUp()
+	r.skipRepetition()
 	lost, err := stamp.Parse(source.sendToTarget(source.getCredentials(), http.MethodHead, "/tile?"+stamp.ReadSubresource, "").Header.Get(stamp.Header))
 	require.NoError(t, err)
 	lost.Content[0]++

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -151,10 +150,8 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 		return nil, err
 	}
 	r.Logger.Info("starting the first copy", "cursor", r.cursorName)
-	start := &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), WasEmpty: isEmpty}}
-	if !isEmpty {
-		start.GapTime = new(time.Time) // An earlier replicator may have written the objects.
-	}
+	start := newGapCheckpoint()
+	start.WasEmpty = isEmpty
 	return r.Source.writeCheckpoint(ctx, r.cursorName, start)
 }
 
@@ -182,7 +179,7 @@ func (r *Replicator) beginFailback(ctx context.Context, promotion, reverse *chec
 	}
 	switch {
 	case needsComparison && !r.Overwrites:
-		return nil, fmt.Errorf("%w: the feed of %s no longer shows all of its unreplicated changes; review them with `ecstore copy --dry-run --delete`, and pass --overwrite to compare all keys",
+		return nil, fmt.Errorf("%w: the feed of %s does not show all unreplicated changes, because it has lost events or a comparison was unfinished, not yet repeated or found extra keys; review them with `ecstore copy --dry-run --delete`, and pass --overwrite to compare all keys",
 			errRefused, r.Destination.location)
 	case differenceCount > 0 && !r.Overwrites:
 		return nil, fmt.Errorf("%w: %s has changed the %d printed keys after their last replication; save what you need of them, and pass --overwrite to discard those changes",

@@ -122,8 +122,8 @@ func (r *Replicator) Run(ctx context.Context) error {
 			r.Logger.Info("all keys will be compared again, because no delayed write can follow the last comparison any more")
 		case feedclient.HasCode(err, s3err.CursorExpired):
 			r.Logger.Warn("the change feed has lost events, so all keys will be compared", "error", err)
-			// The new cursor precedes the listings, which therefore show every change that has no event after it.
-			next.position, next.GapTime = position{value: feedapi.CursorNow}, new(time.Time)
+			next = newGapCheckpoint()
+			next.FailingKeys = current.FailingKeys
 		default:
 			return err
 		}

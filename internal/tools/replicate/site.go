@@ -121,6 +121,12 @@ type checkpoint struct {
 	storedTime time.Time
 }
 
+// newGapCheckpoint skips all earlier events, and so compares all keys now and after maxWriteDelay. The new cursor precedes the listings,
+// which therefore show every change that has no event after it. Even an empty destination can get a delayed write of an earlier replicator.
+func newGapCheckpoint() *checkpoint {
+	return &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), GapTime: new(time.Time)}}
+}
+
 // loadCheckpoint makes one attempt, and returns nil if the site has no such cursor.
 func (s *Site) loadCheckpoint(ctx context.Context, name string) (*checkpoint, error) {
 	stored, err := s.feed.LoadStoredCursor(ctx, name)
