@@ -127,6 +127,17 @@ func TestVersionsAreReadTaggedAndDeletedByID(t *testing.T) {
 	require.Equal(t, "a:2* a:1", f.listVersions("", 10))
 }
 
+// With 412, the history checker has to accept a deletion as the cause, and package restore has to read the key after a retry.
+func TestKnownIssueConditionalDeleteOfADeleteMarkerGets404(t *testing.T) {
+	f, _ := newVersioningFixture(t)
+	f.requireStatus(200, f.sendVersioning("Enabled"))
+	f.changeKey("PUT", "a", "1")
+	f.changeKey("DELETE", "a", "")
+	response := f.sendSigned("DELETE", "/tiles/a", "", "If-Match: *")
+	require.Equal(t, "a:marker* a:1", f.listVersions("", 10))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 412, response.StatusCode) })
+}
+
 func TestDeleteMarkers(t *testing.T) {
 	f, store := newVersioningFixture(t)
 	f.requireStatus(200, f.sendVersioning("Enabled"))
