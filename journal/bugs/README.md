@@ -353,3 +353,4 @@ Older files use [older terms](../README.md).
 - [The audit counted polls of the catalog's log as requests of a read](request-meter-counts-log-reads.md)
 - [A retired fragment failed a test of `accept-loss`](retired-fragment-fails-a-loss-test.md)
 - [The simulator overwrote the record of a running completion](simulator-overwrites-upload-record.md)
+- [A tag update of a replaced version sorts below a failed one (open)](displaced-tag-reservation.md)
