@@ -3,7 +3,7 @@
 The journal records why ecstore is built as it is. Each entry covers one design decision: the problem and how it was known, the options with their measurements,
 and what failed. [bugs/](bugs/README.md) has one file for each bug.
 
-An entry describes the code of its time, so its figures and rules may be outdated. The [design pages](../docs/design/README.md) describe the present. Older entries also use older terms:
+An entry describes the code of its time, so its figures and rules may be outdated. The [design pages](../docs/design/README.md) describe the present. A last section "Detailed rules" has the thresholds and rare cases that those pages omit. Older entries also use older terms:
 
 | In older entries | In the [glossary](../docs/design/glossary.md) |
 |---|---|
@@ -56,6 +56,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [Registering the boot of a catch-up](boot-registration.md): how a coordinator learns that an acknowledgement was lost with a disk.
 - [Repair](repair.md): how the few incomplete keys are found without comparing the others.
 - [Damaged fragments and damaged indexes](damage.md): why an unreadable fragment is marked and not dropped.
+- [Repair beside a slow host](late-peers.md): why one overloaded server made all others examine the backlog again and again.
 - [Rebuilding at the rate of the hardware](rebuild-rate.md): how a wiped server fetches its fragments in bulk.
 - [One scheduler for background work](background-scheduler.md): what replaced nine separate limits.
 - [GET latency through restarts](restart-latency.md): why reads slowed down after a restart.
@@ -108,6 +109,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [A limit on writes beside viewers](rerender.md): how viewers get their tiles during a re-render of their bucket.
 - [One limit on floods, set by the viewers' latency](flood-control.md): the rule that replaced those three.
 - [Writes are always limited](write-limit.md): why no write is classified as a flood, and which load gets a trial.
+- [Recovery from a burst](burst-recovery.md): where the backlog waits, the least time to serve it, and why shedding writes was removed.
 - [Three lagging servers at half of the capacity](lagging-servers.md): where reads wait, and which servers a write avoids.
 - [Server queues and the hedge budget](hedge-budget.md): why hedges kept a cluster overloaded after a burst.
 - [Reads on a network with jitter](jitter.md): when spare votes lower the latency.
@@ -152,8 +154,9 @@ An entry describes the code of its time, so its figures and rules may be outdate
 
 - [The baseline](baseline.md): the first complete version, with which later ones are compared.
 - [Defaults of the dev cluster, and open questions](measurements.md): how the cores of one machine are divided.
-- [Runs on one machine, before the reservation round](runs-one-machine.md): throughput and latency on 32 cores.
+- [Runs on one machine](runs-one-machine.md): where the time goes on 32 cores, the distance to the roofline, and earlier runs.
 - [Runs of each S3 call, before the reservation round](runs-of-each-call.md): single calls, compared with MinIO.
 - [Runs at scale, before the reservation round](runs-at-scale.md): clusters on many machines.
+- [Where the time goes at full size](where-time-goes.md): 600 servers on separate machines, beside their limits.
 - [Runs under overload](runs-under-overload.md): bursts and floods.
 - [Fault runs](fault-runs.md): real processes under load and faults.

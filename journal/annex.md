@@ -24,3 +24,16 @@ still written into the headers, which is all that cluster version 1 has, so the 
 
 A state ID grows from 64 to 80 bytes in memory. The same commit skips the assembly of a state when all votes agree, and the two were measured only together: `BenchmarkHealthyRead` took
 2,530 to 2,927 ns before and 2,409 to 2,915 ns after, in five alternating runs.
+
+## Detailed rules
+
+### Self-copies beside concurrent updates
+
+Three rules keep a self-copy from undoing a concurrent update:
+
+- Headers that it only repeats get a timestamp directly after those that it has read, so any real update of the headers sorts above them.
+- A new checksum goes into the **checksum register**, which no update of the headers changes.
+- The new date goes into the **date register**, whose timestamp is the date itself, so the latest date prevails.
+
+The date is a second update, which follows only if the first has shown no unfinished write. Such a write could replace the object with an earlier date, and
+the date of the self-copy would then validate the wrong version.

@@ -410,6 +410,71 @@ No server logged damage.
 **Not traced.** In the first of those runs, one GET passed its deadline while 4 servers were cut off, 54 s after 4 others had restarted. Its history was not saved. At the same point of the second run,
 about 10,000 fragments were still missing, which would permit such a refusal. That run had none.
 
+## Sixth audit
+
+It covered versioning, the change feed, the flash tier, replication and quotas, and was made by a model that wrote none of them. It added the rules `version` and `feed`, which share no code with the checkers of
+`test/versioning` and `test/feed`. The machine had 32 cores and load averages of 60 to 1,000 from other work, so no duration here is a measurement.
+
+### What the documents promise
+
+| Promise | Checked by |
+|---|---|
+| The brief and the [guarantees](../docs/user/guarantees.md): acknowledged changes stay, a read is one version within 28 requests, other answers are 503, failed changes are ordered, and four disks may be lost | The earlier rules, now also in versioned buckets and beside a feed |
+| A versioned bucket keeps each acknowledged version and its tags until its deletion, and shows none afterwards. Deleting the current version makes its predecessor current. A restore copies the bytes and the last tags | `version` |
+| ListObjectVersions has each version that exists throughout it once, newest first | `version` |
+| A history interval keeps the last version of each interval, and each that a DELETE or a restore replaces | `version`, with an interval of 2 s |
+| Enabling and suspending lose no version that has an ID | One run with throwaway code |
+| The feed delivers the newest state of each changed key, never goes back, hides no version in a tag event, keeps its watermark, and resumes from a cursor. A failed change has an event once it was read | `feed` |
+| A flash directory changes no guarantee, and its loss is that of a disk | `FlashTier`, and `TestVersionsAndFeedUnderFaults` |
+| A replica has only states of its source, never goes back, and equals it after `--until-current` | Two runs with throwaway code |
+| A quota is exceeded by about 10 s of writes, holds without the control plane, and refuses no read, delete or tag update | One run with throwaway code |
+| Webhooks, gaps and retention of a feed; the expiry of versions; `ecstore restore`; keys that cannot delete; failover and failback | Not audited. Only the tests of their authors cover them |
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| With a history interval, a dropped version stayed listed with old tags | [Fixed](bugs/dropped-version-keeps-old-tags.md) |
+| A suspension under load left several null versions | [Fixed](bugs/suspension-leaves-null-versions.md) |
+| With hot versioned keys, the health was never `ok`, and the waits for repair never ended | [Fixed](bugs/racing-updates-degrade-the-health.md), at the second attempt |
+| A read by version ID took up to 43 backend requests, because it reads two keys | Documented. The rule permits 56 |
+| The known refusal of a versioned write that has used its four probes also occurs on loopback and with an interval, up to 5 times in 85,000 requests | The rule permits it with that message and four overlapping changes of the key |
+
+### Choices
+
+- **No linearization for version IDs.** A deletion or a tag update changes the head and the entry at different instants, so two concurrent reads can disagree. The manual promises only what is acknowledged, and the rule compares intervals.
+- **The search of `order`.** The queued writes of a hot versioned key made it take 8.8 GB and 28 s for 116,000 requests. A version now cannot be replaced before its last read, which gives 0.3 GB and the same verdicts on eight saved records.
+- **No self-copies in versioned buckets.** They write a second version with the same ETag, which the model of `order` cannot identify. Restores cover a part of that code.
+
+### Runs of the sixth audit
+
+"Low" is the build with low thresholds. The runs from bdfd475b on kept their data on tmpfs.
+
+| Commit | Run | Requests | Result |
+|---|---|---|---|
+| 2edddcdd, low | A soak of 24 servers, 10 minutes | 268,970 | Passed |
+| 2edddcdd | `-all-scenarios`, stopped after 10 minutes | 26,742 | Two tests had refusals; see below |
+| 2edddcdd, and with the first fix of the health | `TestVersionsAndFeedUnderFaults`, twice | 472,246 | The findings above, and refusals as below |
+| bdfd475b | `-all-scenarios` | 863,206 | Passed |
+| bdfd475b, low | A soak of 24 servers, 10 minutes, with each kind of bucket | 360,321 | Passed |
+| bdfd475b | 24 changes between `Enabled` and `Suspended`, beside faults of up to 4 servers and crashes of proxies | 134,299 | No version with an ID was lost. The rule has no model of `null`, so its 92 reports about those versions were discarded |
+| bdfd475b | A replica in the same cluster, of a plain and of a versioned bucket, while up to 6 servers failed, and proxies and the replicator crashed | 132,977, and 40,896 reads of the replica | No state went back, and all 2,454 keys ended equal |
+| bdfd475b | A quota of 200 objects in a versioned bucket, with 4 servers down, and then without the control plane | 2,208 PUTs | The last success came 3.2 s after the 200th |
+| cf25d86d, low | 12 scenarios with `-bucket interval` | 559,959 | Passed |
+| About 0125f200 | A soak of 60 servers | 147,872 | No violation, but `scrub --wait` timed out in the versioned round |
+| Just before 42713653 | One versioned round of that soak | 72,995 | Passed |
+| 42713653 | `TestVersionsAndFeedUnderFaults` | 347,164 | Passed |
+| 42713653 | A soak of 60 servers, 6.5 minutes, with each kind of bucket | 291,935 | Passed |
+| 00f39e64 | `-all-scenarios`, on disk | | Passed |
+| 38b2a56b | A soak of 60 servers, 30 minutes | 1,524,801 checked | **Failed** with one violation; see below |
+
+**The violation at 38b2a56b** was a successful completion of 9.6 s without a version ID, on a hot versioned key. The rule excused that only from 10 s, when a heartbeat sends the headers. A fifth probe of the client sends them too, and a test in process reproduces
+the missing ID that way. The soak's history was not kept, so this cause is inferred. The rule now asks whether the response really began early, and the missing ID is a known issue. A fix would have to choose the ID before the ballot that gives it its time.
+The directory for the history did not exist, which ended the test before it had checked the histories of the last 4 of 22 rounds. The soak has not been repeated.
+
+**The refusals at 2edddcdd came from a saturated disk.** For five minutes, `/proc/pressure/io` showed tasks waiting for it about 90% of the time. Two tests with separate clusters had writes pass their deadlines within the
+same six seconds, and the control plane of each had found all 14 servers down. The same tests passed on tmpfs at a load average of 200.
+
 ## Totals of the runs
 
 The sections above have the commit of each run.

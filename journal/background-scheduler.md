@@ -48,3 +48,26 @@ a server would never have repaired, copied or dropped again (fixed in d39b7df).
 Reading the code found it while tracing one failure of `TestHundredNodesSurviveRackRestartAndGrowth`, whose output was lost. The leak would hang that test, but
 it did not show in 87 passing runs of the unfixed code on 2 cores. Eight runs failed, all with three clusters on one such machine and all with 503s and not a hang. In those
 that were examined, requests outlasted the deadline for lack of CPU. So the cause of the first failure is not proven.
+
+## Detailed rules
+
+### The slowdown beside clients
+
+A server with more than 10 client requests per second spreads the repair passes of its partitions over 1 s.
+
+It also sends probes every 25 ms while it works. The **queueing delay** is the amount by which their median round trip exceeds the shortest one. The target for that delay lets a round trip take 1.5 times as long as it
+does without background work, which a probe measures every 10 s. The target is at least 1 ms and at most 12 ms.
+
+As the delay grows from the target to twice that, the **slowdown** grows from 1 to 16. A task that yields counts against the limit of its class for that multiple of its duration, but at most 1 s longer. On a server that is
+[refilling its disk](../docs/design/server-load.md#slow-servers), a step of repair counts at most 167 ms longer. That leaves about 10,000 small fragments a second if a step takes 40 ms.
+
+Reading and decoding the keys of scans and health reports also needs a permit. The disks of a process share one permit for every four
+processors, so that the others stay free for clients. Reports go first, and then catch-up. A permit expires after 4 ms, so that a slow disk delays no other.
+
+Probes do not see a busy disk. Only the 4 readers and the one scrub bound what repair takes from it.
+
+### Delays with or without clients
+
+- In the first 20 s after a start, repair waits while catch-up uses all its tasks.
+- When most replies to a scan take more than 0.5 s, each step of catch-up and repair is delayed. The delay doubles
+  from 0.25 s to 10 s, once for all scans that overlap, shrinks with prompt replies, and ends 20 s after the last late scan.

@@ -124,3 +124,11 @@ One run each of `tiles` with `--storage-flag=--loopback-tls`, with every answer 
 |---|---|---|
 | 1,024 clients: operations/s, CPU-µs | 71,000, 301 | 89,300, 228 |
 | 1 client | 732, 5,437 | 927, 2,864 |
+
+## Detailed rules
+
+### When frames share a write
+
+At low load a request is written at once. The **utilization** is the busy share of a sender's own processors, or of those of its servers. As it rises, the sender waits up to 3 ms to combine frames in one write. It also waits for half of the reply latency while replies are slow.
+
+A proxy passes that interval on as the **reply delay**. The reply to a change then leaves with the next other reply, or after one to two delays. A notification waits up to 40 ms for a request with which it can share a write.

@@ -108,7 +108,101 @@ Five clusters then ran side by side on four cores each of an AMD EPYC, on tmpfs,
 
 At 256 MiB the target is still missed: the medians are 0.9 times MinIO's. A GET of 256 MiB spends 61% of its time in the kernel's four copies, 17% in three checksums and 11% in the proxy's one copy. Twice MinIO's figure would need `sendfile`, which only a cluster on loopback could use, because every other one has TLS.
 
+## Where the time of 256 MiB goes
+
+The runs above had about ten transfers each, directly after the start of the cluster, so they said little. The roofline was also summed from separate microbenchmarks, which gave 1,500 MB per CPU-second for a GET.
+`BenchmarkRooflineGet` and `BenchmarkRooflinePut` now make the necessary passes together: eight streams, buffers that stay in the cache, blocking sockets and no protocol. They time each pass on the clock of its thread.
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-3 go test ./internal/proxy/transfer -run - -bench Roofline -benchtime 2x
+```
+
+The table has CPU-ms per GB of body, on four cores of a busy Intel Xeon and on tmpfs. ecstore had 14 servers, one proxy without a cache and eight clients. Its figures are the CPU time of each role, divided by the stacks of one `perf` profile of 8 s.
+The roofline is the mean of the runs before and after it.
+
+| Role | Pass | GET | Its roofline | PUT | Its roofline |
+|---|---|---|---|---|---|
+| Proxy | Receiving | 184 | 231 | 364 | 279 |
+| | Sending | 250 | 239 | 468 | 371 |
+| | MD5 | | | 1,331 | 1,559 |
+| | CRC64 of the object | 110 | 48 | 93 | 117 |
+| | CRC32C of the chunks, and parity | 54 | 81 | 213 | 211 |
+| | Copy out of the frame | 159 | | | |
+| | Spool | | | 231 | |
+| | Scheduler and the rest | 76 | | 143 | |
+| Servers | Receiving | 3 | | 353 | 357 |
+| | Sending | 295 | 278 | 23 | |
+| | Reading or writing the file | 312 | 372 | 316 | 510 |
+| | Allocating the file's pages | | | 707 | |
+| | CRC32C | 128 | 67 | 273 | 167 |
+| | Copy out of the frame | | | 317 | |
+| | Scheduler and the rest | 183 | | 466 | |
+| Both | Sum | 1,753 | 1,316 | 5,295 | 3,570 |
+| | MB per CPU-second | 565 | 760 | 187 | 280 |
+
+Page faults, zeroing in Go and garbage collection take less than 15 ms in any column. The kernel zeroes each page of a socket buffer, which is a third of the sending.
+
+**Twice MinIO is above the roofline.** MinIO's servers are also its proxies, and the passes that remain are the kernel's copies and one checksum at each end. The target is therefore 80% of the roofline.
+
+These variants of the GET were switched within one cluster on four cores of an idle AMD EPYC, in a random order and for 3 s each. Three other loads ran on other cores. None is outside the spread of the unchanged build, so none was kept.
+
+| Variant | MB per CPU-second in three runs |
+|---|---|
+| Unchanged, twice in each run | 537 and 624, 703 and 737, 566 and 620 |
+| The proxy checksums and writes 192 KiB at a time instead of 512 KiB | 625, 586, 601 |
+| The server reads and checksums a window in slices of 192 KiB | 537, 687, 485 |
+| The server's worker writes the reply itself | 655, 705, 555 |
+| The read-ahead stays at 3.75 MiB | 509, 564, 527 |
+| The first three together | 584, 514, 496 |
+
+In the same runs, the roofline of a GET was 800, 859 and 798, and MinIO reached 555, 673 and 511. For a PUT with eight clients, ecstore reached 122, 193 and 199, the roofline 296, 280 and 272, and MinIO 111, 103 and 78.
+
+The final runs are of f4fd9d41 on such a machine, whose memory had been written once beforehand. Five loads ran side by side on four cores each. The sizes up to 2 MB had 16 clients for 3 s, and 256 MiB had eight for 4 to 8 s.
+
+| Load | ecstore | MinIO 2025-01 | Roofline | Target, by the medians |
+|---|---|---|---|---|
+| GET 256 KiB | 372, 434, 460 | 19, 19, 19 | | Met: 23 times MinIO |
+| PUT 256 KiB | 66, 60, 61 | 10, 11, 10 | | Met: 6 times |
+| GET 2 MB | 429, 378, 412 | 88, 93, 86 | | Met: 4.7 times |
+| PUT 2 MB | 166, 175, 174 | 65, 57, 52 | | Met: 3.1 times |
+| GET 256 MiB | 588, 527, 549 | 531, 547, 531 | 736, 802, 691 | **Missed**: 75% of the roofline, and equal to MinIO |
+| PUT 256 MiB | 226, 220, 210 | 176, 177, 162 | 287, 290, 291 | **Missed**: 76% of the roofline, and 1.25 times MinIO |
+
+The code of these paths is that of the earlier tables, so the differences are those of the method.
+
+**What stands in the way.** No avoidable pass of a GET exceeds a tenth. The largest is the proxy's copy, whose removal (d73903fb) only moved the cache misses to the socket read. The read-ahead that keeps ten disks busy does not fit in the processor's cache.
+
+The proxy's part of a PUT is within 12% of its roofline, and the excess is in the servers:
+
+- 13% of the total allocates the pages of new segments. The roofline overwrites allocated ones, which a server can do only once it recycles files, and never for new objects.
+- 6% copies a piece from its frame to its record. Keeping the frame would move the cache misses, as it did in the proxy. It was not tried.
+- 3% is the record's checksum, which could be derived from the frame's. That is below the spread of the runs, and would tie the log's checksum to the transport, so it was not built.
+- 4% is the spool, because the proxy's memory holds only about six blocks beside its reserve. With four clients the proxy took 2,520 to 2,720 ms on the EPYC, and with eight 2,960 to 3,150.
+
+MD5 in several lanes would save up to a fifth, but only while several uploads hash at once. At 120 PUTs of 2 MB a second, each of six proxies hashes for 6% of the time (arithmetic).
+
 ## Not built
 
 A GET of 2 MB now takes 10 opens, 10 windows and 10 one-way closes, instead of 40 windows. The reply to an open could carry the first window, but the proxy would have to reserve memory
 before it knows the size. A range still opens ten streams, which is what lets it survive an overwrite together with the loss of a server.
+
+## Detailed rules
+
+### Windows, missing runs and keep-alives of a download
+
+An object from before cluster version 4 has runs of 64 KiB. A download has about 4 MiB in flight, and up to 12 MiB while its servers are slower than its client.
+
+A missing run is decoded from the same stripes of ten other fragments. A download of a whole block needs most of those anyway, and fetches them once if the proxy has memory
+to spare. A range inside that run reads ten times its bytes, so it waits ten more median latencies before it hedges, and its window must also be slow compared with the download's others.
+If damage leaves fewer than ten intact runs, the download fetches each stripe by itself.
+
+A download also sends a keep-alive to each server every 15 s. Pings and the
+[checks of a slow disk](../docs/design/server-load.md#slow-servers) belong to no read, and are not counted either.
+
+### Pieces of an upload
+
+An object above 2.5 MiB lands in **pieces** while it is still arriving, so that the proxy's memory is bounded. A piece is a whole block of up to 10 MiB if the links have just carried that much in half a second, because each run is then contiguous on its disk. Otherwise it is a part of a block, down to 2.5 MiB. The first piece decides the handoffs, and
+the later pieces follow it.
+
+The placement can become insufficient, because a server fails, is replaced or keeps delaying the upload. The proxy then reads the bytes so far back from the other servers and lands
+them again, up to 18 times. A completion that copies its parts starts again from those parts. If a slow slot recovers while much of the object remains, its handoffs end.

@@ -53,3 +53,13 @@ The correction for short suspensions stays, because collection and the ballots r
 
 `TestRandomRestartsDuringASuspension` suspends a proxy for a minute without detection, and passed 5,000 schedules. In 1,000 schedules, the votes check fails 136 times without the use of registrations, 29 times without those of scans, 4 times
 without those of reads, and once without the rule for restarted sources. Each rule also has a script that fails without it.
+
+## Detailed rules
+
+### Forgotten registrations, reads and listings
+
+Registrations are kept in memory, so that a full disk can still be a source. A peer that restarts forgets them. A change therefore also repeats the acknowledgements that it
+had requested before it knew the new boot of such a peer.
+
+A read has too few requests to repeat them, so it pings those servers instead. A server that still runs in the boot of its reply has lost nothing since. Repair does the same with an empty scan.
+Neither is needed for a confirmed state. A listing accepts only confirmed states, and leaves the others to a read.

@@ -47,3 +47,15 @@ busier in the first run, so the gain is overstated.
 |---|---|
 | A map lookup for each commit that changes a size | 0.87%, mostly cache misses in that lookup |
 | The partition remembers its latest counter, and the prefix is interned | 0.22% |
+
+## Detailed rules
+
+### The two rounds of a count
+
+All 14 slots count the same objects, so the control leader takes each partition from one of them, in two rounds:
+
+1. Every server reports the total of each partition in which it votes.
+2. For each partition, the leader chooses a server with the median total, since up to four voters may have missed changes. Each server then reports the sum of its chosen
+   partitions by prefix. If one fails, another voter replaces it.
+
+The first round grows with the number of slots, and the second with servers times buckets. Neither depends on the number of objects.

@@ -126,3 +126,47 @@ restore was accepted, and won the election with its longer log.
 
 A member that comes later joins the running cluster without the token. Five members could split their votes for good,
 so the election [got further rounds](bugs/catalog-burst-and-split-bootstrap.md).
+
+## Detailed rules
+
+### Entries after losses and on full servers
+
+**An entry of up to 512 bytes is also stored in its marker,** which all 14 holders have. A revocation thus remains readable
+after the loss of more than four disks, as long as the partition can still establish which version is current.
+
+**Full servers keep space for entries,** so that access can always be withdrawn. While the snapshot does not fit, a bucket accepts only
+the removal of its policy or public ACL. An entry whose fragments exceed 1 KiB may use only a part of that space.
+
+### The start of a lease
+
+**A lease begins only after the proxy or the granting member has read the end of the log.** A member keeps that result in memory, so one
+that restarts on an old directory cannot claim it. A proxy can thus start while the partitions of the log are unavailable, unless all
+members have restarted during that outage too.
+
+The comparison with the end of the log costs each process two metadata reads a second, which are 10 backend requests. Until the next change, all of them go to
+the same two partitions.
+
+### Gaps in the log
+
+A missing entry could be mistaken for the end
+of the log, so a reader also looks at the 64 numbers after it. A lost snapshot leaves a longer gap. A reader recognizes that case because
+its own last entry and the oldest expected one are both missing, and then waits for `repair accept-loss`. A freshness check follows the same rules.
+
+### How `accept-loss` skips entries
+
+If a replay is pending, the command takes these steps:
+
+1. It keeps other processes from finishing the replay. Once the lost disks are given up, an entry that only they knew of reads as missing.
+2. It lists the log, and applies every readable entry. It refuses while an unreadable entry's partition waits for a server, or if a
+   read times out, because that entry may still be recovered.
+3. It removes all lifecycle rules, because a skipped change may have withdrawn one, and an outdated rule deletes objects.
+4. It stores the result as the snapshot, by a conditional write, and prints the skipped numbers.
+
+That snapshot begins a new **log term**, which means that its number is just above the next multiple of 2^32. It thus exceeds the number
+of every copy, including those of stopped proxies that have read the lost entries.
+
+### Copies of an older format
+
+**A copy of an [older format](../docs/formats/versions.md) is rebuilt from the log.** It may be from a rehearsal that had the real cluster ID,
+so its number proves nothing. A proxy discards such a cache, and a restore takes only the secrets from such a backup. The upgrade
+stores a snapshot first, which makes the log sufficient.

@@ -137,3 +137,34 @@ without votes (both fixed in b386790).
 
 Scans are per partition, not batched per peer: the feed is indexed by partition, and the transport already
 shares system calls between concurrent requests.
+
+## Detailed rules
+
+### More than five old disks
+
+Old disks must not [revive a deleted object](../docs/design/reads.md#deleted-objects-and-old-disks). If no voter shows that the key has had no later tombstone, the marker of a live object is therefore also rejected in two cases:
+
+- Seven non-empty replicas have no record of the key, and have reclaimed a tombstone that is at least as new.
+- One such server has a [marker watermark](../docs/design/recovery.md#marker-watermark) that covers the marker, so it would have the object if that still existed.
+
+Five such watermarks prove that the key is absent. Up to nine old disks therefore give a 404 while all other servers reply, and otherwise at worst a 503.
+
+### The timing of catch-up
+
+A server with at least 10 client requests per second starts the catch-up of its partitions evenly over a second deadline. It therefore votes in all of them after about 10 s.
+A source ends a page of entries after 250 ms, so that a disk which seeks for each one still replies in time.
+A catch-up that finds too few sources tries again every 2 s.
+
+A server refreshes its cursors after 50,000 local changes, after 5,000 once it is quiet, and after 15 minutes with any change. It does not refresh them while one of its partitions is stale.
+
+### Cursors that cannot be used
+
+An empty server scans from the beginning. So does a stale one that has inherited its slot or has missed two epochs, because it may have advanced its cursors while another server held the slot.
+
+A source may have removed a tombstone that the cursor has not seen, as after an outage of more than an hour. The server then also looks up each of its own markers on the sources, and drops those that a read
+proves to be deleted. The same happens for a source to which it has no valid cursor.
+
+### Raising the marker watermark
+
+A voter raises its watermark when it removes a tombstone above it, or learns of such a removal. It already has every complete state, and any other committed state is in the backlog of one of 5 voters. If it lacks none of those markers, the
+reclaim watermark becomes its marker watermark. Otherwise it tries again about every 4 minutes. The watermark returns to zero when the server loses its slot or its store, and after `repair accept-loss`.

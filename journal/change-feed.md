@@ -90,7 +90,7 @@ A second comparison (9e4f187f with `--feed`, c47dfc9d without, 128 partitions) r
 | 55,000 per second: p99 of GETs in ms | 13.2, 5.1, 4.8 | 20.0, 5.9, 7.0 |
 | 55,000 per second: p99 of writes in ms | 118, 20, 17 | 81, 21, 52 |
 
-The cost in throughput and CPU is below the noise of the host. The p99 of GETs at the fixed rate was higher with a feed in all three pairs.
+The cost in throughput and CPU is below the noise of the host, also in a [comparison within one build](audit-and-quotas.md#cost-of-each-feature). The p99 of GETs at the fixed rate was higher with a feed in all three pairs.
 
 In CPU profiles on 4 shared cores, the feed took 2.5% of a proxy and 1% of a server with 128 partitions. With 4,096 partitions and only 8,600 operations per second it took 6.6% and 13%, because the scans cost about a quarter of a core whatever the load.
 
@@ -104,5 +104,35 @@ Before the prefix was compared in the decoder, that lag was 7.6 and 11.8 s in tw
 | 3 servers are paused | 3.2 s |
 | Writers overload the cluster (`rerender`) | 8.5 s |
 
-A new feed reported a lag of 11 s directly after an `enable` that took 2 s, so its watermark was older than the feed. The cause is inferred from the code, and not traced. A watermark is limited to the date of its checkpoint.
-A conditional write that sees an unfinished one, such as the losing claim of another proxy, is dated 9 s before that. The error only overstates the lag, and ended within two seconds, so it was left.
+## The false lag of a new feed
+
+With eight proxies, a new feed reported a lag of 11.1 s directly after `enable` in five of five runs. A watermark is limited to the date of its checkpoint, and a conditional write that sees an unfinished one, such as the
+losing claim of another proxy, is dated 9 s before that. A checkpoint now asks for a date that is no earlier than its watermark, which the servers' time still limits. The same runs then reported the 2 to 4 s of any idle feed. The test is `TestNewFeedHasNoLagBesideLosingClaims`.
+
+## Detailed rules
+
+### An interrupted conditional delete
+
+The completeness of the released tombstones rests on repair in one case. A conditional delete that was proposed and interrupted keeps the time of its ballot, and could be finished after the watermark has passed that time. But a watermark rises only in steps of 3 minutes
+at which all 14 slots vote, and repair then finishes a ballot within 24 s.
+
+### The released timestamp
+
+The released timestamp is the [reclaim watermark](../docs/design/conditional-writes.md#absent-keys) that the sources reported at least a deadline before a complete round. No delete at or below that watermark is committed later: an unconditional one is decided before the watermark
+rises, and a conditional one carries the time of its ballot, which is above the watermark.
+
+### The start, the expiry and the polling of a log
+
+**A feed starts when all 16 checkpoints list it,** and the request that enables it waits for that. A checkpoint has the number of its catalog, so that a proxy with an older one cannot claim it and skip the new feed.
+
+**A segment is deleted only after the checkpoint has expired it.** A consumer can therefore tell an expired cursor from a segment that has yet to be written. A new log begins with a number above those of
+any earlier one, so the loss of a checkpoint expires the cursors too. `ecstore repair accept-loss` deletes all checkpoints for that purpose, and each owner deletes the segments below its log once an hour.
+The records of an ended feed are collected once a current catalog lacks its ID.
+
+A consumer's cursor has the next segment number and the feed watermark of each shard. Those only rise, so each is limited to the servers' time of the record that has it, in case the owner's clock was ahead.
+A proxy looks for the next segments every 150 ms while a feed has consumers, however many they are. If more than 15 feeds have consumers, it polls an idle log less often, down to once a second.
+
+### Types of events
+
+A tag update can follow a PUT within one round, and must not hide it from a consumer that ignores tags. A state therefore counts as a tag update only if its **content**, which is all but the tags, is known to be logged. The reader knows that from its memory of recent
+events, or because a source had confirmed the content at its cursor in the checkpoint. For that, each server keeps the position of each key's latest new content in a hash table of 512 KiB. A collision only reports a tag update as a creation.

@@ -92,3 +92,18 @@ The second whole run found two more:
 
 - The audit's [request meter counted the polls of the catalog's log](bugs/request-meter-counts-log-reads.md).
 - `TestReplayRepeatsLeasesConditionsAndSnapshots` called etcd's `ForceSnapshot`, which is a data race outside etcd's own goroutine. It now writes until etcd takes a snapshot, and requires the file.
+
+## Detailed rules
+
+### The order of the steps
+
+Many tests run real processes with real deadlines, and fail if those processes wait seconds for a processor. `.ci/run` therefore orders the steps as follows:
+
+1. The compilation runs first.
+2. The steps without deadlines (`lint`, `release`, `mutants` and both simulator steps) start at the lowest priority, and use the processor time that the others leave.
+3. The other steps run beside them, three at a time on 32 processors and one at a time on fewer than 12. Each limits the number of its parallel tests to a share of the processors.
+
+### Tasks in tests
+
+The servers of tests in virtual time run their [tasks](../docs/design/architecture.md#the-threads-of-a-storage-server) as goroutines,
+whereas those of tests in real time share the event loop `testloop.Pool`.

@@ -115,3 +115,10 @@ These ran with 1,024 clients and the fixed interval of 4 ms, which by itself gav
 | 1 processor for each server instead of 2 | 43,200, 60,700 |
 | 4 processors for each server | 55,300, 67,600 |
 | 14 processors for each proxy instead of 8 | 54,900, 63,500 |
+
+## Detailed rules
+
+### The wait between two groups
+
+An idle server starts a group at once. While its processors are busy or its disk is slow, it waits
+   between groups, because each sync takes time from both. That wait is 0.6 ms when the processors are half busy, and at most 12 ms unless reads queue for the disk. `--commit-interval` sets a minimum for that wait.

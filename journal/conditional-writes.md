@@ -93,3 +93,10 @@ Each row is a script in `internal/tools/sim/conditional_test.go`, which fails wi
 
 Beside PUTs without reservations at the same rate, a conditional PUT took 1.5 times as long at the median and 1.4 to 1.5 times at p99, in three runs of
 `ecstore bench --keys 5000 --mix put=1,put-if=1 --write-skew 0 --rate 1000 --duration 8s` on `ecstore dev --nodes 14 --proxies 2`, with 16 cores and one disk. [Timings](runs-of-each-call.md#conditional-put) has other sizes and contention.
+
+## Detailed rules
+
+### The length of the decisions
+
+The list keeps up to 1,024 entries from the last 5 s, and at least eight. A proposer whose entry has been evicted answers 503. The entry of a multipart completion stays until the record of
+its upload shows the publication, because a retry can come days later.

@@ -43,3 +43,10 @@ seldom resume. The key is now derived from the certificate's private key, which 
 them anyway. Only TLS 1.3 uses it, because its resumption makes a fresh key exchange. Both sides together take 1.2 to 1.3 ms for
 a resumed handshake and 3.0 to 3.2 for a full one (`go test ./internal/base/security -bench Handshake`, on a busy machine).
 Clients without a session cache, the generator among them, gain nothing.
+
+## Detailed rules
+
+### Closing connections at the limit
+
+When a new connection exceeds the limit, the proxy closes those that have been idle longest, or else those whose request has stalled for 5 s. If it finds none within 1.25 s, it refuses the new one and reports that it is not ready.
+It keeps an eighth of its open files for its own use. It also closes the oldest connection when more than 4,096 have an incomplete handshake or request head.

@@ -53,3 +53,22 @@ could publish a different map under a version that already exists.
 One run of `ecstore dev --nodes 1000`, with empty stores, on a 32-core machine that was busy with other work: ready in
 12 s, stopped in 1 s. Over 30 idle seconds all storage processes together used 0.02 cores and the control member 0.015.
 Proportional set size was 10.8 MiB per storage process and 314 MiB for the control member.
+
+## Detailed rules
+
+### How a member verifies its database
+
+The member keeps a file `etcd/CHECKSUMS`, which it renews about 0.1 s after a write. The file describes one commit of the database. It holds the revision, the IDs of the leases, the space alarms, the consistent index, and one CRC-32 for each key that covers its name, value and metadata. The consistent index is the position in etcd's write-ahead log (WAL) up to which the commit has applied the requests.
+
+| When | Check |
+|---|---|
+| At the start, once a second, and before each renewal | The recorded revision has exactly the recorded keys. |
+| In each response to a client | A key that has not changed since the renewal has its checksum. Otherwise the request fails. |
+| Before etcd starts | The changes after the recorded revision equal the result of the requests in the WAL. |
+| Every 5 s, with three members or more | No two other members agree on another hash of the same revisions. |
+
+The third check covers the writes just before a crash. The WAL has checksums of its own, so the member applies its requests again to a temporary copy of the recorded revision, up to the consistent index of the database. A damaged write, a lost write and a damaged consistent index all lead to another result.
+
+A member compacts its database only up to the recorded revision, which that check needs. The check is skipped if another member has compacted further, or if the leader has sent a database, which the WAL does not describe. The comparison with the other members covers these cases. A member that loses it writes `etcd/DAMAGED`, so that it does not start again.
+
+A member discards a `CHECKSUMS` file that is damaged, or newer than its database in both the revision and the index, as in a copy of a running member's directory.

@@ -58,3 +58,17 @@ request one chunk per window instead of four, and hedge only after the reply tim
 
 Rebuilt pieces had 256 KiB, and a blob has at most 2²¹, which the short last stripes of a 5 TiB multipart object exceed.
 They now have 2 MiB. No object of that size was rebuilt; the test checks the piece length against the limit.
+
+## Detailed rules
+
+### Indexes that count as corrupt
+
+An index without a wrong checksum counts as corrupt in these cases, because it could otherwise free segments that are in use:
+
+- Its manifest has an invalid record other than a torn last one.
+- It is older than `states/CHECKPOINT`.
+- A table that the manifest omits fails reads with `EIO`. Or such a table has a later checkpoint, and a segment or group of the earlier checkpoint is missing.
+
+### The order of a scrub
+
+The scrub reads the segments in order, so that a hard disk need not seek for each fragment. It searches the keys only if the valid live records of some segment add up to less than that segment's live bytes.

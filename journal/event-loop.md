@@ -120,3 +120,9 @@ The larger ring was not adopted: 3 million keys would rarely hit it, and the col
 With 2 million keys, reading states from the page cache takes 8%. Mapping the file would save a part of that, but a page that is not resident would stop the loop.
 
 No single part is left whose removal would save a tenth. Halving the time needs a shorter path for each kind of message, written as one piece from its bytes to its reply, which would duplicate the rules that the simulator checks.
+
+## Detailed rules
+
+### The number of loops
+
+A process has a loop for each disk, but at most one for every two processors. If it has few disks, it still has a loop for every four processors, up to four loops. It raises `GOMAXPROCS` by the number of loops.

@@ -27,7 +27,7 @@ Everything lands on flash, and a move to the hard disk is a copy of compaction. 
 | What if the hard disk is behind? | Large fragments are refused above a backlog of an eighth of the quota. | Refusing everything at a full quota, which lets the layers stop the tiles. |
 | What about the tiles of a converted store? | The same scan runs in the other direction, and moves them to flash. | Leaving them until they are overwritten, which the cold ones never are. |
 | Which records are large? | Those of blobs, and of objects above 256 KiB | A threshold of bytes alone. The short last piece of a blob and its composition record would stay on flash, and the loss of that device would damage nearly every large fragment. |
-| When do small records leave the flash? | Above two thirds of the quota | At 75%, as first planned. Their garbage of 20% and the backlog would then exceed the quota. |
+| When do small records leave the flash? | Above 60% of the quota | At 75%, as first planned. Their garbage of 20% and the backlog would then exceed the quota. Two thirds [proved too much](bugs/retired-records-fill-the-flash.md) as well. |
 | How is a lost flash device told from an unmounted one? | The operator creates `REPLACE_FLASH`, which the start consumes. | A flag, which stays in a unit file. The file `REBUILD`, which an interrupted conversion can leave behind. |
 
 The conversion commits by a line in `FORMAT` that ba600c4 refuses; that release was started on a converted store, and changed no file. A flash directory is therefore refused below cluster version 4, where a rollback must remain possible.
@@ -43,7 +43,7 @@ The [sizing page](../docs/operator/sizing.md#hard-disks) has the rates. With the
 | 2 MB GET | 10.6 seeks | 10.5 |
 
 The tiles' p99 beside large objects was 1.3 to 1.9 times that of the same run without them in the least disturbed of three runs, and up to 3.8 times in the others. In three later runs on a quiet host it was 1.0 to 1.9 times, except beside 200 PUTs a second: 2.2, 2.4 and 1.8.
-The mover then never paused within a round, because its time slice counted a record of 200 KB as one microsecond. That is corrected, but its effect on the p99 has not been measured.
+The mover then never paused within a round, because its time slice counted a record of 200 KB as one microsecond. That is corrected, and the [next section](#what-the-slowest-tile-gets-wait-for) has later runs.
 
 The tiers cost a server with one SSD nothing that can be measured. Builds from before (06df7715) and after (ffe29a45) got the messages of `BenchmarkPeakMessages` at the same time, and the later one took 0.98, 0.99, 1.01 and 0.99 times the CPU time.
 Whole clusters on 12 cores, beside other benchmarks, answered 14,300, 14,500 and 17,500 tile operations a second before, and 12,300, 14,600 and 16,100 after. The one that ran first won each pair. For PUTs of 2 MB they had 217, 269 and 350 against 218, 302 and 307.
@@ -53,6 +53,40 @@ overwrites would otherwise be copied about five times (arithmetic).
 
 A checked load ran through six power losses of all servers, on two ext4 images that were shut down without a flush. The first preceded the conversion, the second fell into the moves that follow it, and three servers lost their flash before the fourth.
 The quota was 64 MiB, of which over 90% came to be used. The history of 114,186 operations had no violation, and all 6,000 objects ended with 14 fragments.
+
+## What the slowest tile GETs wait for
+
+A temporary build logged the time of each step of every tile GET, in the proxies and in the servers. The tiles ran at 5,000 operations a second on 32 idle AMD EPYC cores, alone or beside 200 PUTs of 2 MB a second, for 4 s at a time.
+The cells are mean microseconds of the GETs from the 98th to the 99.8th percentile of the time in the proxy, along the reply that completed each.
+
+| Step | Flash on tmpfs: alone | Beside PUTs, two runs | Flash on the SSD, three times the `GOMAXPROCS`: alone | Beside PUTs, two runs |
+|---|---|---|---|---|
+| From admission to the first request | 70 | 17, 518 | 103 | 32, 14 |
+| Until a later request, such as a hedge | 6 | 202, 54 | 3 | 653, 574 |
+| From that request to the server's handler | 1,195 | 2,645, 2,676 | 1,841 | 2,973, 2,890 |
+| In the server, with its read | 168 | 102, 139 | 50 | 10, 81 |
+| From the reply to the proxy's handler | 470 | 563, 616 | 490 | 977, 1,312 |
+| The rest of the proxy | 112 | 88, 101 | 87 | 100, 97 |
+| p99 at the client, ms | 2.7 | 4.8, 5.1 | 3.5 | 6.0, 6.5 |
+| p99 of the generator's own lateness, ms | 0.7 | 1.3, 1.5 | 0.9 | 1.9, 2.3 |
+
+The slowest GETs wait for neither a disk nor a lock of the store. They wait for a thread to run: the proxy's flusher, or the server's loop. The generator is a process of its own, and its timers are late by the same factor.
+More processors for Go change nothing, and neither does a sweep interval of 0, with which the p99 was 4.5 and 6.0 ms. That leaves the run queues of the kernel, which packs threads onto few of these virtual processors (`sched_vcpu_pack`).
+A thread that wakes there can wait for the 3 ms in which another one computes the MD5 of 2 MB.
+
+Three runs of f4fd9d41 without that log confirmed it. In a control, four unrelated processes computed the MD5 of 2 MB at random times, for about 60% of a core each, and the cluster got no large PUT.
+
+| Beside the tiles | p99 of their GETs, ms | p99 of their writes, ms |
+|---|---|---|
+| Nothing | 3.6, 3.7, 2.8 | 9, 12, 8 |
+| 200 PUTs of 2 MB a second | 5.2, 5.1, 5.1 | 16, 16, 19 |
+| The control | 4.7, 5.4, 4.4 | 11, 15, 10 |
+
+The control delays the GETs about as much as the PUTs do. By `schedstat`, the threads of the cluster waited in a run queue for as long as they ran, even with the tiles alone. The GETs are within twice their p99 in every run, so no code was changed.
+The writes exceed that in one run. They share their groups and the one virtual SSD with 560 MB/s of large records, which is the probable cause; their steps were not logged.
+
+The first cluster with the temporary build is left out. In four of its five runs, 1 to 2% of the GETs waited 17 to 25 ms before their first request, with or without the PUTs. The probable cause is the log of the temporary build, which grew in untouched memory
+under a mutex that each GET takes at that step.
 
 ## A small quota
 
@@ -80,3 +114,21 @@ A unit test requires at most one seek per segment.
 - Compaction on flash can copy a large record before the mover has taken it. The record then stayed in an open segment, which the mover skips. A test found that only on an overloaded machine.
 - The reads of the hard disk got their own workers, but the verification of an unconfirmed version still ran on those of the tiles. The first test of that separation found it.
 - Ranges first reached only 553 to 706 a second with the disks 80% busy, and hedged reads were blamed. The load had four objects, and only 10 of an object's 14 disks have data. With 64 objects the disks are evenly busy.
+
+## Detailed rules
+
+### When records move between the tiers
+
+| Condition | Effect |
+|---|---|
+| A segment of the log is sealed. | Its large records move to the hard disk. An idle server seals its log for that. |
+| The backlog exceeds a sixteenth of the quota, or garbage takes over a third while less than a third is free. | The acknowledgement of each large record waits until that has ended, for up to 500 ms. Uploads and rebuilds then slow down to the rate of the hard disk. |
+| The backlog exceeds a third of the quota, or less than an eighth is free. | New large fragments get "overloaded", so that a slow or failed hard disk leaves the flash to the small ones. |
+| Less than a sixteenth is free. | The further pieces of large fragments get "overloaded" too. |
+| The empty flash segments that wait for their grace period take more than is free beyond that eighth. | Their retired records move to the hard disk, so that the quota does not limit the rate of overwrites. |
+| The sorted flash segments, the index and the reserve exceed 60% of the quota. | The small records of the oldest segments move to the hard disk too, before the backlog does. |
+| They take less than half. | The small records of the unsorted bulk segments move to flash. |
+| The garbage of the hard disk exceeds 50% of its live bytes, or the disk lacks its headroom. | The hard disk is compacted. With that share, uniform overwrites write each byte about 1.7 times. |
+| The hard disk is [full](../docs/formats/disk.md#full-disks), or the index fills the quota. | The server is full. |
+
+Each tier has its own reserve and headroom, for which the quota counts as the size of the flash. While clients read the hard disk, its compaction, its scrub and the moves to flash each take about a quarter of its time.

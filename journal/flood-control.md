@@ -87,3 +87,10 @@ From 75% of the limit, a tripled load recovered in 3 s on `disks`, and in 4 s on
 
 `prioritySemaphore` of the background scheduler stays. Repair needs its 15 strict levels, so that the objects with the fewest fragments go first, and its cancellation. `admission.Semaphore` has five weighted
 levels, and takes 96 KiB, of which each server would need 13.
+
+## Detailed rules
+
+### The minimum rate of bulk work
+
+Bulk work always gets a **minimum rate**, whose cost is a quarter of that of the viewers' reads. If its queue takes over 4 s, its target is the level of saturation.
+It is held at the minimum rate for a second when viewers arrive, and every 16 s while the base is unusually high, because the base could otherwise include the delay that it causes.

@@ -60,3 +60,35 @@ The script for this first passed without the rules: a server that has the marker
 
 At 2fc058e, `ecstore simulate --first-seed 6000000 --seeds 40000` passes, with 72,497 joins and 31,045 drops by former holders.
 The cost of a drop, 14 index lookups per key, has not been measured on a large server.
+
+## Detailed rules
+
+### Copies and scans
+
+A copy stays pending while the destination cannot write, or while its fetches fail. It skips handoff fragments and those that the
+holder cannot read. Scans carry the partition's assignment in both directions, so servers learn epochs from each other while the
+control plane is down.
+
+### Requests to a joining slot
+
+A request to a joining slot carries the assignment. The server starts its join, and holds the request for up to 1 s. It holds at
+most 32 MiB of such requests.
+
+### Epochs that a server has not stored
+
+When a server replies to a request of an older epoch, it includes the newest assignment that it has received, even if its disk has not
+stored that. The sender then discards the votes of the replaced servers. The same holds for listings and scans, and such a reply is never a digest.
+
+### Withdrawn votes
+
+Before the vote on the new epoch, `repair accept-loss` makes each server that is left without a slot **withdraw** its votes. That server then answers reads, listings and scans as a former holder. It keeps this in memory, because its disk may
+fail writes. Its stored view does not change, so it still serves its fragments and markers. The control plane records each withdrawal first, and a removed server reads those records when it starts. If it cannot, it withdraws all its votes.
+
+A removed server that does not respond cannot withdraw. The operator's confirmation declares it stopped for good, and the map marks it as **abandoned**. Only the disk of an abandoned server counts as lost in `object list-unreadable`.
+
+`accept-loss` and `list-unreadable` **inspect** a server whose disk fails: it reports its keys without storing the epoch or waiting for a write, so a disk that blocks does not block them.
+
+### Evidence for a drop
+
+A stored complete flag is no evidence, because it
+may be older than the move. The server asks again about unresolved versions at doubling intervals, up to a minute.

@@ -40,3 +40,19 @@ and no write met ENOSPC. Filling the disks ended with a 507 at 91% of live data.
 - "Full" first included any moment with less free space than the reserve for deletes. Compaction may use half of that, so a
   PUT could get "no space" at 80%.
 - Segments without live records were never victims. Those emptied just before space ran short then held it for their whole grace period.
+
+## Detailed rules
+
+### The shares of the reserve
+
+Each change is charged for its record and for its part of the next checkpoint. The **margin** is the part of the reserve that changes may use, which leaves out the two segments and a quarter of the 1%. Deletes can use
+more of it than anything else, so that a full disk can always be emptied:
+
+| Change | Share of the margin |
+|---|---|
+| Records of the catalog's log whose fragments exceed 1 KiB | A quarter |
+| Metadata updates, markers, and other changes that can enlarge the store | Half |
+| Catch-up, tombstones that repair spreads, the other records of the catalog's log, the changes that end a multipart upload, and the deletion of a current version | Three quarters |
+| Deletes of stored keys, confirms, collection and named records | All, and a further quarter of a segment if nothing can be freed |
+
+A group that does not fit waits up to 1 s for a checkpoint and for compaction. What still does not fit gets "overloaded", or "no space" if nothing can be freed.

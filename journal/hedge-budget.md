@@ -137,3 +137,34 @@ With the chosen rule, two sweeps passed all nine cells, in at most 3 s. The stal
 
 Bursts of 3 and 6 times a base load of 75%, on a shared machine, did not show one. The p99 was normal after 3, 3, 3 and 7 s on the injected link, and after 1 to 2 s in four runs on the injected disks.
 With the cluster on one core it took 9 and 11 s, which fails the sweep, but the backlog drained. Real disks and links were not tried, and nothing was changed.
+
+## Detailed rules
+
+### The connection of an upload
+
+An upload above 128 KiB uses a separate connection, so that a tile does not wait behind it. If the connection for reads has recently had 64 KiB more unsent bytes than its path delivers at once, so does an upload above 8 KiB.
+
+### Hedges during congestion
+
+A disk read counts as ten votes, and the budget has a reserve of 256 disk reads.
+
+The proxy considers the cluster **congested** when reads are late in general, because other servers would then be no quicker. That is the case for 2 s after the median latency of fetches
+or windows has risen to about twice its usual value. It is also the case while more than 1 in 64 disk reads is late.
+
+| | Normally | While congested |
+|---|---|---|
+| Budget | 10% | 2% |
+| A hedge against a [slow server](../docs/design/server-load.md#slow-servers) | Is free | Uses the budget |
+| A hedge without budget | Is sent after 7 delays | The same for a window or a lagging server, and otherwise after 1 s |
+| A server sheds a fetch | Others are asked | Others are asked within the budget. Otherwise the client gets `SlowDown` |
+
+For 20 ms after such a `SlowDown`, the proxy refuses the reads that would begin with ten fetches. It never refuses a cached read for this reason.
+
+Congestion tends to return, so the proxy treats the disks as **under pressure** for 30 s after fetches have shown it. The reserve is then 64 disk reads.
+A server must also have been slow for 50 ms, or its disk for 250 ms, before hedges against it are free and its whole copies are avoided.
+
+### Writes and whole copies on slow servers
+
+A write [hands off](../docs/design/writes.md#landing) the fragment of a server whose last change was late. If more than four are, or if the upload exceeds 128 KiB, it does so only for those whose mean latency is late too.
+
+While the cluster is congested, a read still takes a whole copy from a slow disk, because the alternative is to read ten disks.

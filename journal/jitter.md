@@ -49,3 +49,14 @@ Reads take 7.1 to 8.1 requests instead of 5.8 to 6.7. Write latency is unchanged
 
 A saturated `dev` cluster on 8 cores looks like jitter too. At 20,000 operations/s, reads then took 6.6 and 6.9 requests instead of 6.0, and an operation 275 and 268 CPU-µs instead of 262 to 266.
 GET p99 was 32 and 75 ms against 39 to 72. So replies over loopback do not count.
+
+## Detailed rules
+
+### Thresholds and effects of jitter
+
+Votes come from memory, so late votes show a noisy network or busy processors, and not busy disks. The proxy assumes such **jitter** if the servers are on other machines,
+the median vote takes at least 2 ms, over 1% of the votes take twice that, and fetches are not late much more often. Unless it is overloaded, it then sends about a third more requests to lower the latency:
+
+- A read asks 8 servers for its 5 votes, or 6 if the tile is not cached. That continues for up to 2 s after the jitter.
+- The hedge delay falls as low as twice the median, while less than half of the budget is used.
+- A fetch costs the budget a quarter as much, and late fetches do not count as congestion.

@@ -63,3 +63,10 @@ The rule applied 812 times in 20,000 seeds of the simulator, which all passed.
 
 The first version passed the protocol's tests and failed on real servers in both directions. The storage server keeps only
 some fields of a request while it waits for the disk, and the two that select the list were not among them.
+
+## Detailed rules
+
+### The date of a conditional version
+
+The data timestamp of a conditional version says nothing about when it was written, so its Last-Modified is the time of the ballot. If the promises show another unfinished write, that write may sort later but have an earlier date.
+The conditional version is then dated before that write, though never before its base, and its date is [ambiguous](../docs/user/s3-api.md#dates-as-validators).

@@ -81,3 +81,12 @@ Not measured: a scan of states that are not in memory, and more than 14 servers.
 
 With `DependsOnMetadata` off, the race test lost an object in both of two runs. One run with 20,000 expiring and 1,000 other objects killed 4 servers during the deletions, wiped one, stopped the control
 plane for 12 s and restarted a fifth server. Deletions stopped without the control plane. The first pass left 1,383 expired objects, and after the second exactly the 1,000 others remained.
+
+## Detailed rules
+
+### Updates and expiry that meet each other
+
+An update that meets an open guard first finishes the ballot, as repair does, and succeeds only if its version is still current. Any finished ballot serves all waiting updates, so they do not outbid one that makes progress.
+
+Expiry in turn gives up if its promises show the reservation of an update that it has not checked. It passes that reservation only when the reservation is a minute old, all 14 servers lack its marker, and an attempt
+at least 5 s earlier has seen the same. As with a failed PUT, a disk that is put back during the ballot can still show the tags of the failed update.

@@ -92,3 +92,9 @@ with 100 tasks sleeps between batches as an open one does. These were timed only
 
 **Wrong guess: one more thread lowers the measured p99.** At 30,000/s on 16 cores, three threads first gave 7.9, 7.6 and 6.0 ms against 12.5, 9.2 and 11.7 for two.
 In another order they gave 6.4, 9.2 and 12.0 against 8.6, 9.0 and 9.3, so the count stays.
+
+## Detailed rules
+
+### The cost of the generator
+
+For each operation, the generator needs about 30 CPU-µs, and 120 bytes of memory while it checks the history. Its batching adds about 0.25 ms to each latency above 6,700 operations/s, and up to 0.5 ms in a closed loop of many clients.

@@ -68,3 +68,59 @@ Medians in milliseconds of three alternating runs of `internal/proxy/s3/timing`,
 | Complete, 20 × 5 MiB | 18.6, 17.0, 14.0 | 34.3, 28.5, 25.4 |
 | Abort, 1 × 16 KiB | 8.1, 7.5, 8.5 | 14.3, 14.7, 13.6 |
 | Abort, 20 × 5 MiB | 8.4, 9.2, 9.1 | 15.5, 16.1, 12.1 |
+
+## Detailed rules
+
+### Repeated completions
+
+A retry of CompleteMultipartUpload commits the version of its [claim](../docs/design/multipart.md), which sorts below a PUT or DELETE that has failed since the first attempt. The retry therefore settles that change before it succeeds,
+also if it has only found the object published. If the failed change has a marker, the retry commits it, and it then counts as having replaced the object before the reply.
+
+The object cannot move above the settled change, because an upload is published only once. Only the write watermark protects it. A disk that returns with the marker can therefore still replace the object, if a read reaches fewer than five voters without it.
+The [guarantees](../docs/user/guarantees.md#failed-changes) allow that, because the completion began before the change failed.
+
+A settlement can also pass the claim of an interrupted completion. The lineage of the current version shows that, and proves that the claim has had no effect. A retry then waits 10 s for the other attempts, and makes a new claim.
+
+### Conditional completions
+
+The [outcome](../docs/design/multipart.md) of an upload is a conditional update of its record's tags, so only one completion or abort wins. The claim of a conditional completion names the base that it has checked, and each attempt is a conditional write of its own.
+An attempt may replace another base only if the decisions since the claim have no earlier attempt, so at most one takes effect. After a 412 the upload stays open.
+
+To resolve such a claim, a request finishes the ballot of the object's key, which needs only 10 servers. The upload is open again if the base is still current, or if the decisions show that no attempt has taken effect.
+
+Once an attempt has sent its proposal, that proposal may be chosen, so the attempt can no longer fall back to copying the parts. It therefore
+tolerates two servers that are replaced or restarted after that point, and repair supplies any fragments that they lack.
+
+### Links of a slow slot
+
+The fragment of a slow or unreachable slot is linked on five other servers, like a handoff. All parts of an upload prefer the same hosts for their handoffs,
+so those servers usually have it already. The proxy reads, verifies and encodes only the parts that lack a fragment where it is linked, and lands only that fragment.
+If the links still fail, it copies all parts.
+
+### A retry beside reclaimed tombstones
+
+An attempt commits only if a voter, or more than five non-empty replicas, show that the key has had no later tombstone and no later
+[write watermark](../docs/design/conditional-writes.md#absent-keys). An old timestamp could otherwise revive an object whose tombstone has been reclaimed.
+The partition's watermarks stay below every open claim, so that a retry normally passes this check.
+
+### The time of a retry
+
+**A retry adds only its own time.** The time goes into two registers that can only rise:
+
+- The [stored time](../docs/design/lifecycle.md#the-age-of-an-object) restarts the object's age. Without it, a retry that comes days later could expire at once.
+- The date register advances Last-Modified. If another write of the key is unfinished, that write may replace the object with an earlier date.
+  Last-Modified is then the time of the claim, or the date of the replaced object if that is later.
+
+No date before the second of the stored time [validates](../docs/user/s3-api.md#dates-as-validators) the object. The retry puts that second after every date
+that an older version has reported, so a client with such a version never gets 304.
+
+### Published claims
+
+If a claim has taken effect, the hourly collector marks it as **published**. A request that finds this mark writes nothing but missing fragments. After a later change of the key, it succeeds only if both it and the claim
+are unconditional, because a condition that holds now is not the one that the attempt has checked.
+
+### Retries at cluster version 3
+
+Until the cluster version is 4, a late retry commits its time as the timestamp of the headers, because the servers of version 3 count the age from that.
+It reserves the timestamp so that later updates exceed it. A self-copy that stalls for over a second beside two unfinished attempts can still be undone
+at that version. The claims themselves have the same encoding at both versions.

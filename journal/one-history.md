@@ -87,3 +87,57 @@ the minority's higher version undid it. Nothing that the command can reach shows
 
 A command now publishes three maps instead of one, of which two are deltas of a few bytes, and makes two more synced writes on a majority.
 A restore fetches the whole map from every server, since a lower version can have the later command. `TestMinorityUndoesNoNodeUpdateAfterARollback` failed before.
+
+## Detailed rules
+
+### The command sequence
+
+The [command sequence](../docs/design/membership.md#one-history) orders the maps of one generation before their version does. A failed command may have left a map with a high
+version on a minority, which a control plane on an old directory does not know. The sequence of that map exceeds the majority's by
+at most 1, so a later success passes it. If the minority uploads that map before then, membership pauses and the command fails.
+
+A command needs a majority of the holders both before and after its change, because a later restore may start from either map.
+The controller likewise makes no step unless a majority has answered its probes.
+
+### Generations and older formats
+
+**A resume begins a generation.** The **generation** is the map version divided by 2^24. `control resume` raises it to the number of
+seconds since 2026, and at least by 1, so the restored map is later than that of any unreachable process. A member that meets a later
+generation outside a restore has missed that restore. It writes `etcd/SUPERSEDED` and exits.
+
+**A rehearsal is another cluster.** It gets a new cluster ID, which the real cluster refuses in connections, directories and backups.
+
+**A map of an [older format](../docs/formats/versions.md) is discarded.** It is never merged or uploaded, and never stops a member,
+because it may be from a rehearsal that had the real ID. Only its addresses are used.
+
+### `--majority-lost`
+
+`--majority-lost` removes the servers that are silent or cannot write from the count, after a confirmation. The command still needs one
+holder, and a majority of the remaining ones. A running server that follows another control plane always counts, so the option cannot
+override it.
+
+### Node IDs
+
+An assignment names its servers by ID, so two copies of the control plane must not give one ID to different servers. Even a command
+that fails can leave its map on a few servers. A command that adds nodes therefore first reserves their IDs on a majority. A server
+stores one reservation, and grants only that one or higher IDs.
+
+If a server has reserved the IDs for other names, the command reserves later ones. Each skipped ID becomes a removed node with the
+name `skipped-id-N`. A merge of two maps replaces such a placeholder by the real node.
+
+### Epochs that are chosen but not published
+
+`repair accept-loss` uses a smaller quorum. It omits the lost holders, and up to 4 full ones as long as the quorum keeps 5 servers.
+
+A chosen epoch cannot be withdrawn, because a copy of the control plane may have published it. The controller therefore records its
+proposals in the etcd key `/v1/pending-votes` before an accept round, and each step first completes the unpublished ones. Until then,
+their new holders are not `safe-to-destroy`, and their drains do not end. Backups omit that key, so a new or resumed controller reads
+the votes of 10 holders in each partition.
+
+In two cases the controller cannot publish a chosen epoch at once:
+
+- The epoch has too few working servers for a [join](../docs/design/membership.md#joining). The partition then keeps its epoch, and `status` reports
+  `pending-epoch`. The operator starts one of the failed servers, or replaces them all and runs `repair accept-loss`.
+- The epoch has more new holders than can join at once, as after an interrupted `repair accept-loss`. The controller then publishes
+  intermediate epochs in the order of the slots, unless 4 of the chosen holders are down. Before each of them, 10 holders store the
+  choice, which binds every epoch up to the chosen one.

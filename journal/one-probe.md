@@ -88,3 +88,95 @@ In virtual time, the code before that fix gives 1 success and 352 fast 503s for 
 `TestConditionThatSurvivesALaterWriteNeedsAnotherProof`, `TestChangeThatFollowsAResponseUndoesNoLaterWrite`, `TestSwapOfAReceivedVersionNeedsNoProbe`, `TestNoChangeSkipsItsFifthProbe`,
 `TestDeleteObjectsOverHTTP10HasAProbeForEachKey` and `TestChangeOfAClientThatAcknowledgesNothingIsNotMade`. In the seeds, a client that loses its FIN now uses `If-Match: *`, and the simulator fails
 any proposal whose base began after its client had left. The 40,000 seeds from 31,000,000,000 passed.
+
+## A second audit of the omitted probe
+
+[Omitting the probe](messages-per-operation.md#changes-without-a-probe) gains about 5%, and had needed three fixes for losses. A model that had not written it therefore
+checked every path, with its removal as the alternative. It found no further loss, and the omission stays.
+
+**The argument.** Let *C* be the start of the previous response. A reservation matters only to the requests that observe it. If ten servers got no such request between *C* and the
+reservation, nobody can tell this run from one in which they stored it at *C*, and the client answered a probe at *C*. Whatever holds with a probe therefore holds without. That needs three premises.
+
+*The client was connected at C or later.*
+
+| Case | Why it holds |
+|---|---|
+| A pipelined or retransmitted request | The proof is an acknowledged byte of the response, and never the request. |
+| The previous request was probed, or got `100 Continue` | The response's length counts from its head, so those bytes prove nothing. |
+| A long or chunked response | *C* is read before its first byte is written. |
+| TLS | Both the length and the kernel's count are in encrypted bytes. No write stays in a buffer of the process. |
+| The present response has begun | Its bytes only raise the unacknowledged count, which can hide a proof but not create one. |
+| The client's socket is closed | Its kernel answers with a reset, which acknowledges nothing. |
+| A load balancer | It acknowledges a probe just as it does a response, so the omission loses nothing. A marked request has no proof. |
+
+*The order of an arrival and C is right.* A server reads its clock after a batch has arrived, and a proxy after a reply has. Each delay thus makes a change contended. Neither compares durations. A restart, a new epoch, a resend
+and a second fragment for the same server all count as arrivals, and a request that is held for its epoch counts when it runs.
+
+*Every later change of the object sends an observing request for the same store key.* The first two fixes were failures of this premise.
+
+| Later change | Its observing request |
+|---|---|
+| PUT, copy, UploadPart, DELETE, tag or header update, replicated write | The first round, which asks for the servers' clocks |
+| Conditional change, expiry | The prepare |
+| Completion | The query of its position. A repetition is ordered at the first attempt. |
+| Member of a shared round at another proxy, or of a later round | That of the change that runs for it, which starts after all members |
+| Member of the abandoned change's own round | None, so a change that runs for others always probes |
+| Any change in a bucket with versioning | It may be for another store key, so no reservation of such a bucket omits its probe |
+
+A conditional change omits its probe on other evidence: the client has received the base. It needs only the first premise, and the exception for shared rounds.
+
+The omission has one visible effect, which the guarantees permit. An abandoned change of a key that nobody else has changed takes effect, where a probe would have stopped it.
+
+**Rule for new code.** A request that changes one object through several store keys, or that acknowledges a change without a round of its own, must hide the proof as `historyClient` and `roundClient` do.
+
+**Tests.** `internal/proxy/s3/response_proof_test.go` checks the second, third and fourth case on TCP sockets, and `probe_test.go` the first and the last.
+
+## Detailed rules
+
+### Probes in a shared round
+
+Changes that wait for a shared round run alone once its probe has taken 3 ms, so a distant or unreachable client does not delay them. Conditional changes wait for 500 ms.
+The change that runs never omits its probe, because it overwrites the others, and no server has seen them begin.
+
+### When a server is uncontended
+
+- The proxy compares no durations, which a suspension would falsify. It requires a reply that had arrived before the response, and whose clock was already past the previous arrival.
+- A server that has restarted or entered a new epoch since that reply is not uncontended, because the other change may have asked its predecessor.
+- A request that arrives while the reservation is being synced counts as an earlier one.
+- Keys share 65,536 entries on a server, so another key can cause a needless probe.
+
+### Probes of conditional changes
+
+A conditional change probes after its prepare and before its proposal, so a change whose condition fails needs no probe. The proof holds
+for every ballot on the same base.
+
+The probe is omitted if the previous version that the proxy has returned on the same connection is the base, and the client has acknowledged
+its previous response. That proves that the client outlived the base, which the request alone does not, because it may have been pipelined.
+A client that reads an object and replaces it with `If-Match` on one connection thus pays no
+round trip. An equal ETag would not suffice, because a later write can have the same bytes.
+
+If the base changes and the condition still holds, the change needs a new proof. That happens with `If-Match: *`, with `If-None-Match: *`
+after a DELETE, and with a write of equal bytes. Such changes store at most about one version of a key in each round trip to their clients.
+
+The PUTs of up to 640 KiB with `If-Match: *` that wait at one proxy therefore share a round, as unconditional PUTs do. If the one that runs finds an object, the
+others take effect directly before it. They are never visible, so they need no probe. PUTs through different proxies still compete for each version.
+
+### Probes of bucket changes
+
+The first probe of a bucket change has a timeout of 5 s. If the bucket changes meanwhile, the proxy probes again with a timeout of 1 s,
+and [blocks other changes of the catalog](../docs/design/catalog.md#a-change) until the answer arrives. A CreateBucket of a bucket with a pending deletion
+counts as a change of that bucket, unless its access key is read-only.
+
+### More than four probes
+
+The status line has bytes for four probes. A request that needs a fifth continues in one of these ways:
+
+| Request | Further probes |
+|---|---|
+| DeleteObjects, and a copy or completion whose client accepts an [early 200](../docs/user/s3-api.md#errors) | The response starts, and each probe is two spaces of its body. |
+| DeleteObjects over HTTP/1.0, which has no chunks | Its status is always 200, so the probes continue with `200` and with spaces in the reason phrase. |
+| Another copy or completion, behind a load balancer that forwards `100 Continue` | An interim response gives the probes a new status line. |
+| Any other | There are none, and the change gets 503. |
+
+If the proxy crashes after a probe, its client has received a partial status line. rclone takes that for a malformed response, and does not repeat an upload.
+A PUT that comes directly from rclone therefore gets a whole `100 Continue` as each of its four probes. No other request does, because nginx forwards no response after an unsolicited one.

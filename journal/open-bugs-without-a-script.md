@@ -1,6 +1,6 @@
 # Open bugs without a script
 
-These bugs have no expected-failure test. Each row says how the bug is known, and what was tried to show it on real processes.
+These bugs had no expected-failure test when they were found. The second and the third now have a test, and the [known issues](../docs/known-issues.md) list the open ones. Each row says how the bug is known, and what was tried to show it on real processes.
 
 | Bug | Evidence | Attempt to show it |
 |---|---|---|

@@ -86,3 +86,9 @@ The rule starts from the old choice and only accepts a node with the same or bet
 | Groups of 30 hosts: 49 minutes | A proxy that serves one group gets twice the connections, which costs GET latency all the time. The probability of loss is negligible either way |
 | Each disk in two overlapping groups of 15 hosts | Keeps the proxies' connections, but doubles the peers and needs a new map format and balancer. Not built |
 | A code with cheaper repair, such as Hitchhiker | A new fragment format. Not built |
+
+## Detailed rules
+
+### The hosts of a rebuild
+
+The slots of a lost disk are rebuilt on at least six hosts if the spread allows it, so that no single link limits the rebuild.

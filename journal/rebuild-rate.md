@@ -118,3 +118,11 @@ One of 14 servers on emulated disks was wiped, without clients. The rates are fr
 | 3,000 of 16 KiB, without one | | 921 fragments/s | | 90% |
 
 The sources limit every row, because each byte is decoded from ten others, and only 13 disks supply them. A disk's sequential rate is 200 MB/s. In a placement group of 136 servers the new disk would be the limit instead, which was not run.
+
+## Detailed rules
+
+### Direct rebuilds
+
+A **direct rebuild** saves the query to all slots. A server tries it if it lacks only its fragment of a confirmed object of up to 640 KiB, 10 other servers are ready, and
+no former holder is reachable. It assumes that those servers have their fragments, fetches its own, and asks one of them whether the state is
+complete. If so, it copies that flag. Otherwise the key takes the [ordinary steps](../docs/design/recovery.md#repair).

@@ -150,3 +150,32 @@ Compaction that reads a record before `flipBit` and writes it afterwards leaves 
 | The same without that assertion | 2 of 2 read "other bytes", which have the checksum of the unfinished write |
 
 The test is unchanged. It needs a store that does not compact.
+
+## Detailed rules
+
+### When a key is examined
+
+| Key | Examined |
+|---|---|
+| One that catch-up has adopted | At once |
+| One that has lacked a fragment of one version for a deadline, while its tags keep changing | At once |
+| One with an unconfirmed marker or an open ballot, while all slots vote | After 11 to 24 s, by slot, however often the rest of its record changes |
+| One whose confirmed version is incomplete, and whose record keeps changing | When two consecutive listings contain that version. A server lists its recently changed records every 11 s. |
+| Any other key in the backlog | Once it has not changed for a deadline |
+| One that stays in the backlog | Again after 2 s, and then at doubling intervals of up to a minute |
+
+### Listings and queries of the backlog
+
+If a second server restarts during an outage, the others examine again only the keys that they examined in its absence.
+
+A server learns which row applies by probing the slots. A reply lists all partitions in which its sender is not ready. It stands for further probes for 3 s, or for 1 s in those partitions.
+
+A server lists the backlog of a partition every second. It does so only every 4 s if it has nothing to rebuild, and either two servers go before it or one is not ready.
+While changes arrive, it begins only once the backlog has lasted for 3 s or a fragment is missing, because a younger backlog is mostly changes in flight.
+A query asks for up to 256 keys, and names the state that its sender has. A server that has the same state confirmed answers from memory.
+
+A server hides at most 4,096 fragments of failed writes in each partition before their [collection](../docs/design/recovery.md#collection).
+
+### The end of lateness
+
+The server meanwhile asks the late peer for one key at a time, with pauses of 0.5 to 5.5 s that grow with the latency. The peer stops being late after two prompt replies in a row, or after 20 s without a late one.

@@ -67,8 +67,35 @@ The SDK's middleware was the largest single cost, so the requests for one key no
 A first copy into an empty bucket omits the HEAD of the destination, which saves one of three requests. A merge of tags omits one read, whose gain is within the spread of the destination's rows.
 The lag and the rate of a backlog did not change beyond their spread.
 
-**The target of 32,000 changes a second was not reached, and could not be offered.** Beside its replica, the source completed only 10,000 to 12,700. The feed merged those into about 73,000 keys in each run.
-About half of the cores were idle, so the shared disk is the likely limit, but no run has isolated it.
+## What limits the rate
 
-A key costs the replicator 0.4 ms and the destination 1.0 to 1.2 ms. The 18,000 events a second that the feed delivers at the peak would therefore take about 7 and 20 cores. The destination is the larger part, because a stamped PUT is a
-conditional write with three synced rounds where a plain one has two, and a merge of tags stores its reservation. A request with a batch of tag updates, and a merge without a reservation, are the next things to try.
+**The target of 32,000 changes a second cannot be reached, or offered, on one machine.** The replicator's own limit shows when it drains a backlog while the source is idle. These are three runs at 1b0a0aa1 of
+`BenchmarkReplication -replication.keys 50000 -replication.rates 16000 -replication.duration 6s -replication.concurrency 6144`, with 80 ms between the sites. The CPU times are medians.
+
+| Phase | Thousand keys a second | Busy cores | CPU-µs per key: replicator | Destination's proxies | Its servers | Source | Relay |
+|---|---|---|---|---|---|---|---|
+| First copy | 7.8, 10.3, 8.8 | 24, 25, 18 | 495 | 567 | 717 | 367 | 239 |
+| Backlog of overwrites | 4.1, 10.0, 4.9 | 11, 24, 13 | 483 | 592 | 925 | 380 | 204 |
+| Backlog of tag updates | 19.1, 19.3, 20.8 | 23, 24, 24 | 316 | 208 | 350 | 183 | 119 |
+
+**The processors limit the tag updates and the best run of the overwrites.** The main job at its capacity also keeps only about 24 cores busy. Without the relay, 12,000 overwrites and 20,000 tag updates a second would take 50 cores if the feed merged none:
+12 for the replicator, 29 for the destination, and 8 for the reads of the source, which needs 13 more for the changes themselves. No process dominates, and the replicator has a quarter, so no small change closes the gap.
+The largest part is that a stamped PUT is a conditional write. A request with a batch of tag updates, and a merge without a reservation, are the next things to try.
+
+**The disk that both clusters share probably limits the other two runs.** Their cores were mostly idle, and directly before them the source alone had overwritten only 9,000 and 19,000 keys in 3 s, against 37,000 in the best run. No run has isolated the disk.
+Of 16,000 offered changes a second, the source completed 7,700 to 8,900 beside its replica. The lag then had a median of 2.3 to 2.7 s, and was at most 4.5, 5.1 and 3.6 s.
+
+The concurrency is a further limit. At 80 ms and about 50 ms of work for a key, the default of 512 allows 3,900 keys a second. With 6,144, the destination answered some writes with `SlowDown` in two of the three runs, and those were retried.
+
+`scripts/time-feed-and-versions` runs `ecstore replicate --until-current` between two buckets of one cluster. It took 6.1 to 7.2 s for one key, 7.2 to 8.2 s for one object of 1 GiB, and 10.3 to 11.3 s for 40,000 keys.
+The fixed part is the wait for a watermark, which an idle feed stores every 3 s. The parts of a multipart object are sent one after another, so each costs a round trip between the sites.
+
+## Detailed rules
+
+### Delayed writes after a comparison
+
+After a failed attempt, a comparison also writes a state that looks equal, unless the destination has its stamp. The failed write could otherwise still take effect, with a state that the source had in between.
+
+This protection rests on the event of the later change. After lost events, and after every first copy, the replicator therefore compares all keys again 35 minutes later,
+when every earlier signature has expired even with the largest clock skew. The time is stored with the cursor, so it survives a crash.
+If the source has reclaimed the tombstone of a deleted key by then, the repetition keeps the key and reports it as extra, because it cannot tell it from one that the source has lost.

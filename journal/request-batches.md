@@ -80,3 +80,10 @@ roofline of 18 µs that was estimated for the whole front end on a faster machin
 | MD5 of several bodies in SIMD lanes | About 1 µs per operation. A millisecond brings 4 or 5 PUTs of unequal sizes, which leaves most lanes empty |
 | One message with the votes of many cached keys | About 3% of the cluster on `tiles`, and nothing on `cold`. It would be a second read path through the coordinator, the wire and the server |
 | Running changes as coroutines | Two coroutine switches cost about as much as the wake-up that they replace |
+
+## Detailed rules
+
+### Polling and idle connections
+
+The HTTP server polls the clients' sockets with an epoll instance of its own, so the replies of storage servers never wait behind them. A GET has no goroutine
+while it waits for its round, and an idle connection has no buffer.

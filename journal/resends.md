@@ -64,3 +64,15 @@ The fifth trace was the only one with too few fragments. All 14 resends were ans
 fragment, and the three without it had six. A first request fetches no non-durable fragment, and no request remained. Naming the version in
 the later resends does not help if those three fail first. This is the permitted refusal for a connection that fails with fewer than 10
 requests left. The test therefore starts its GET once 10 fragments are durable, as it did in the 839 runs, and waits for no confirm.
+
+## Detailed rules
+
+### Resends of a read
+
+A read resends a request that a server has refused for its epoch or its clock. After a lost connection it resends once, and only if the other slots
+do not suffice. If it meets a newer epoch, it discards the votes of the replaced servers and continues with the new holders.
+
+### Resends of a change
+
+Within its deadline, a change resends a request that a server has refused for its epoch or its clock, and resends once after a lost connection. It also asks a server again
+whose acknowledgement may be from [before a catch-up](../docs/design/recovery.md#registration). If it meets a newer epoch, it discards the replies of the replaced servers and continues with the new holders.

@@ -1,4 +1,78 @@
-# Runs on one machine, before the reservation round
+# Runs on one machine
+
+The goal was 2.5 times the throughput of ba600c4, and a capacity of 160,000 operations/s on `atlas` at 100 CPU-µs each. **It was missed.** [Performance](../docs/performance.md#one-machine) has every run and its command.
+This entry says how far the result is from the roofline, and what stands in the way. The machine has 32 virtual AMD EPYC cores and one virtual disk, for 14 servers, 2 proxies and the generator.
+
+## The result
+
+These are medians of three alternating runs of 10 s with 1,024 clients. The roofline of `atlas` is 60 CPU-µs, from [models of a server](event-loop.md#the-distance-to-the-roofline) and [of a proxy](proxy-saturation.md#the-roofline-again).
+
+| | d18d176, the first end-to-end version | ba600c4 | 38b2a56b |
+|---|---|---|---|
+| `atlas` with 300,000 keys: operations/s | 35,900 | 61,100 | 114,900 |
+| CPU-µs: proxies + servers | 161 + 578 | 153 + 171 | 98 + 76 |
+| Multiple of the roofline | 12 | 5.4 | 2.9 |
+| `tiles`: operations/s | 81,700 | 71,600 | 92,400 |
+| CPU-µs: proxies + servers | 143 + 149 | 155 + 138 | 118 + 90 |
+| GET p99 and write p99, ms | 26 and 45 | 12 and 87 | 13 and 125 |
+
+Main is thus 3.2 times as fast as the first version on `atlas`, and only 1.1 times on `tiles`, whose keys all fit in that version's caches. Its writes on `tiles` have the longer tail.
+With 3 million keys in the steady state, an operation costs 306 to 319 CPU-µs under overload, which is five times the roofline.
+
+## Where the time goes
+
+`scripts/measure-time-shares` read the kernel's counters during two runs of `atlas` with 3 million keys, on commit 2edddcdd. The host withheld 2% of the first. No answer among 74 million was wrong.
+Times are in cores. At the roofline, 112,000 operations/s would take 7.
+
+| | 112,000/s offered for 300 s; for 245 s | 1,024 clients for 15 s, after compaction had caught up |
+|---|---|---|
+| Answered operations/s | 71,100; 76,700 | 92,000; 96,500 |
+| CPU-µs: proxies + servers | 118 + 201; 109 + 196 | 114 + 103; 107 + 89 |
+| Proxies: user mode, kernel, waiting in run queues | 6.1, 2.3, 4.4; 6.1, 2.3, 4.2 | 7.3, 3.1, 1.1; 7.2, 3.2, 0.7 |
+| Servers | 11.5, 2.8, 14.8; 12.3, 2.7, 14.6 | 7.2, 2.3, 4.8; 6.7, 2.0, 4.6 |
+| Generator | 0.9, 1.5, 1.6; 1.0, 1.5, 1.6 | 1.1, 1.8, 0.7; 1.0, 1.7, 0.6 |
+| Threads of the servers that wait for the disk | 7.1; 5.8 | 2.6; 0.7 |
+| Idle, steal | 6.3, 0.6; 5.6, 0.0 | 8.2, 0.9; 9.5, 0.0 |
+| Written MB/s, syncs/s, ms from a change's admission to the disk | 385, 544, 57; 420, 542, 44 | 356, 1,565, 7.6; 285, 1,207, 7.7 |
+| GET: median and p99, ms | The timeout, in the generator's backlog | 4.4, 11.5; 3.9, 10.0 |
+| PUT | The same | 37, 65; 37, 52 |
+| Tag update | The same | 20, 34; 20, 27 |
+
+Loading the 3 million keys took 129 to 144 s. Its 1,024 clients mostly wait for the two group commits of each PUT.
+
+Commit 38b2a56b held 70,000 operations/s for 150 s in one run, at 126 + 124 CPU-µs, while the host withheld 2% of the time. Its files had then reached 60 of the final 63 GB.
+The median and the p99 were 3.1 and 16 ms for a GET, 24 and 230 ms for a PUT, and 13 and 111 ms for a tag update. The proxies and the servers each took 8.7 cores, and 11 were idle.
+
+## What stands in the way
+
+The runs of 10 s had hidden the steady state. One undisturbed run on commit cf25d86d offered 90,000 operations/s, and a quarter more from second 120 to 160. One server was profiled throughout.
+
+| Seconds | Answered/s | That server: thousand messages/s, share of a core | The disk: MB/s, requests in its queue | From admission to the disk, ms |
+|---|---|---|---|---|
+| 0 to 60, without compaction | 90,000 | 100, 65% | 280, about 2 | About 5 |
+| 65 to 120, with compaction | About 83,000 | 97, 105% | 375, 1 to 16 | 14 to 79 |
+| 120 to 180, overloaded | About 68,000 | 80, 116% | 490, 1 to 35 | 17 to 276 |
+
+| Part of the server | Share of its samples in the six worst intervals | In the twelve best |
+|---|---|---|
+| Requests and commits | 51% | Most of the rest |
+| Checkpoints, with the compaction of the state log | 10% | 4% |
+| Compaction of segments | 4% | 1% |
+| Listings of the backlog, for repair and health reports | 10% | 1% |
+| Garbage collector and scheduler | 8% | 2% |
+
+1. **The code on the path of a request is long and flat.** It alone is 2.9 times the roofline, and no function has more than a few percent. Halving it needs a second, shorter implementation of rules that the simulator checks.
+2. **A fifth to a quarter of the processors stays idle,** while threads wait in run queues. [No setting changed that](proxy-saturation.md#where-the-time-goes).
+3. **Compaction saturates the machine, and overload then raises the cost further.** Thousands of changes in flight make the listings of the backlog longer, so the machine answers less than before and does not recover at the same load.
+4. **Fourteen servers share one virtual disk.** Its queue reaches 35 requests in the worst intervals. A disk for each server was measured only [on separate machines](where-time-goes.md), and not in the steady state.
+
+**Wrong guess: that compaction alone doubles the servers' time.** One server under `BenchmarkAtlasMessages` grew only from 58% to 66% of a core when compaction began, and a cluster with 400,000 keys did not show the doubling either.
+Another cause appeared once: the index postpones its compactions during a load of new keys, and they took 24% of a server in the first 10 s after it.
+
+No part exceeds a tenth, so nothing was changed. The listings are the best next step, because they add no value while the only backlog is writes in flight.
+The own gains of the [small changes for many servers](scale.md#costs-for-each-server-and-partition), and of those to TLS, ranges and the codec, were not measured on an idle machine.
+
+## Before the reservation round
 
 One 32-vCPU AMD EPYC (family 25) virtual machine on a shared host holds 14 storage servers, 2 proxies and the load generator.
 Every run has fsync and the history check on, and none had a wrong answer. [Benchmarking](../docs/development/benchmarking.md) defines the workloads and capacity.
@@ -11,7 +85,7 @@ That is from three alternating runs of 15 s each, with `ecstore dev` on a noisy 
 
 **`atlas` holds 80,000 operations/s within the GET p99 of 20 ms. It answers 110,000/s, but not within that limit.** With 20,000 hot keys this release is about 5% slower than the first.
 
-## `atlas` with 3 million keys
+### `atlas` with 3 million keys
 
 | Target | Measured | Result |
 |---|---|---|
@@ -32,7 +106,7 @@ The first release answers 48,000 operations/s with 1 million keys and 1,024 clie
 HTTPS clients and TLS between the processes cost 5% of the throughput: 98,600/s against 103,500/s with 300,000 keys and 1,024 clients. At 40,000/s,
 GET p99 was 6.8 ms against 3.9 ms (one run each, before the HTTP worker pool).
 
-### Steady state and faults
+#### Steady state and faults
 
 These are single runs, in turn on one cluster with 3 million keys, on a faster machine (family 26) that also ran some builds. The 14 servers shared one virtual disk, which was about 90% full.
 Their history of 89 million operations had no violation.
@@ -58,7 +132,7 @@ At the peak the servers write 300 to 450 MB/s, and about a quarter of the proces
 waits for the disk, or with the host taking 4 to 17% of the processors. Waiting writes then occupy the generator's 8,192 connections, which delays GETs too.
 A machine with dedicated cores and a disk per server has not been measured. [Overload](../docs/operator/overload.md) has the rules of admission.
 
-## Against the first release
+### Against the first release
 
 The two commits alternated, and each figure covers 4 to 6 s. A refusal counts as 10 s.
 
@@ -89,7 +163,7 @@ The other rows and the plot are from that series. [The journal](measurements.md)
 
 ![GET p99 against offered load](images/latency-against-load.svg)
 
-## Commands
+### Commands
 
 ```sh
 CGO_ENABLED=0 go build -o bin/ecstore ./cmd/ecstore
@@ -105,7 +179,7 @@ scripts/run-benchmarks out cold@512c:3:6 layer-get@32c:3:4+layer-range@64c:3:4 l
 
 `atlas` needs about 58 GB of disk. For the first release, set `LAUNCHER='PATH/ecstore dev'`.
 
-## Peers and earlier versions
+### Peers and earlier versions
 
 Operations/s of `atlas` with 8,000 keys in a closed loop, for 4 to 7 s. The machine ran all six systems in turn, three times, each with 14 servers and its default
 durability. A ratio compares the best client count of each in the same round.

@@ -250,3 +250,6 @@ taskset -c 0-3 ecstore bench --cluster /tmp/cluster --workload atlas --keys 2000
 ```
 
 The votes came 8 s after the backlog of requests had ended. The suspect is the delay after late scans, which applies to catch-up too. It was left alone, because it is what [ends the overload by repair](#repair-that-outlasts-an-overload).
+
+That suspicion was wrong. The delay averaged 0.1 s of the 0.8 s that a step took. The votes came after 45 s with it, after 43 s without it, and after 40 s with four times as many concurrent steps (one run each, at a load average near 200).
+Each time they came at about the end of the load, so catch-up probably lacks processor time. That was not profiled.

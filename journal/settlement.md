@@ -118,3 +118,33 @@ that case instead of failing, but only below a fence of version 3. Seed 43000743
 
 With that, the next 100,000 seeds, from 4400000000 on, passed. Only 127 conditional changes in them passed a settled version, so `TestRandomFailedChangesBesideConditionalOnes` matters more. It passed 12,000 schedules:
 a third at each version, and a third across the rise.
+
+## Detailed rules
+
+### The third way to settle a reservation
+
+The third way needs the 5 s because a commit is valid until its deadline. Each server measures them on its monotonic clock. The second prepare is needed because a server that has
+missed the reservation may have answered the first just before the last commit reached it. Servers that are catching up do not count, because a read may still be spreading a marker that they have lost.
+
+### How long a refusal lasts
+
+While the writer may be running, the proposer reads the key for up to 2 s, so a concurrent PUT only delays it. If the reservation is still unsettled, the answer is 503 with the cause:
+
+| Cause | Ends |
+|---|---|
+| The deadline of the earlier change has not passed | 5 s after its reservation |
+| One of the key's servers is down or catching up | When that server, or its replacement, votes |
+| The earlier PUT has a marker, but too few fragments | When repair has removed the marker |
+
+Any successful PUT or DELETE without a condition also ends the refusal. Reads and unconditional writes are never refused for it. Without an unfinished change of the key, conditional writes succeed with four servers down.
+
+### The timestamp after a settlement
+
+**The new version sorts above the settled one.** After the third way, it takes a timestamp just above the fifth lowest of the 14 reported reservations. That covers every reservation that is on 10 servers, because at most four servers report a lower one. If a lost disk later returns with the marker, that marker is simply old.
+The commit also ends the reservation, so the next conditional change does not need all 14 servers.
+
+**The second prepare stores that timestamp as the write watermark of the key.** This watermark is separate from [that of the partition](../docs/design/conditional-writes.md#absent-keys). A server's reply to a reservation at or below it does not count. That stops a repeated completion, the only change that reuses an old timestamp, from
+slipping in between the base and its successor. Reads, repair and proposers also do not spread a version at or below the watermark if the votes prove it uncommitted.
+
+One case remains. All markers of the failed change are on disks that have been replaced, and such a disk is put back before the conditional write is committed. A read can then return the failed change just before
+that write. Ten restarted servers with one such marker answer exactly as they would after an acknowledged write and five rollbacks, so no read can ignore it. The proposal counts as pending on every version that it passes, so it replaces no acknowledged write.

@@ -253,3 +253,42 @@ and waited 400 ms of that for lost replies. The check took the few nanoseconds b
 
 Seed 81000123495 failed the check of a refusal for an unsettled change, again by the check's fault. The fifth voter without the reservation was paused for 2.2 s, and promised after the prepare had timed out, during the read
 that follows it. The check counted every promise up to the accept. It now ends the prepare at that read, as the check for missed promises already did.
+
+Seed 731954303634 failed it for a refusal that no planner avoids. The committed version had nine reachable fragments, so the read had to ask all four former holders for the tenth. The unfinished version
+then needed nine write-backs and two more requests to former holders, which makes 29 with the 14 votes. The check had assumed that ten follow-ups always suffice, because a write-back also fetches. A former holder takes no
+write-back, so the check now adds the least number of requests for its fragments. `TestSearchOnFormerHoldersLeavesPartOfWriteBackForRetry` has the case.
+
+## A million seeds at 38b2a56b
+
+Two of the million seeds from 960000000000 failed, and neither gave an answer that the guarantees forbid. The next section has the first.
+
+In seed 960000960335, a read with nine spare votes asked all 14 slots without fetching, beside four moving slots and two empty servers. Its other 14 requests found only nine fragments, so it got an avoidable 503.
+The simulator had only just begun to draw nine spare votes, which a proxy uses for a contended tile. The planner should keep requests for the fetches when a partition has former holders. That is not built, and the seed is an expected failure.
+
+## A completion between a fence and a failed change
+
+Seed 960000703990, at cluster version 3, failed with "PUT#59 replaces the acknowledged PUT#67". PUT#59 had failed with one marker, and the conditional PUT#67 had fenced it. A retry of a completion, which overlapped PUT#67,
+then sent the version of its first attempt, which sorts between the two and is no fence. A GET returned that version, and repair then committed PUT#59.
+
+The check was wrong. PUT#59 replaced the completion, which no client had seen succeed and whose first attempt had preceded it. The [guarantees](../docs/user/guarantees.md#failed-changes) permit that order, and the history is linearizable.
+`checkFence` now permits it only for a fence of version 3, and only if the completion is already committed, sorts between the two, began before the failure, and was sent by an attempt that had not ended when the conditional change began.
+
+A conditional version of format 4 sorts above both, so the case needs a fence. With a stored one it also occurs at cluster version 4, where the retry gets 503 while the failed change is unsettled.
+The tests are `TestFailedPutFollowsACompletionThatReplacedItsFence` and `TestRetriedCompletionThatReplacesAStoredFenceIsRefused`.
+
+## Seeds with a bias
+
+After the fix for [displaced reservations](bugs/displaced-tag-reservation.md), three temporary variants of `drawConfig` aimed at the conditions of earlier rare failures. None failed, and they were not kept.
+
+| Bias | Seeds | Requests |
+|---|---|---|
+| One hot key, abandoned updates, clock steps, lost and slow messages | 96,589 | 5.6 million |
+| Conditional changes and uploads beside moves, pauses and two other frequent faults | 76,679 | 3.6 million |
+| A further focus profile, with every kind of request, duplicates and delays of up to 8 s | 69,395 | 3.6 million |
+
+## Detailed rules
+
+### The shares of the seeds
+
+Half of the seeds run at cluster version 4, a quarter at version 3, and a quarter upgrade during the run.
+In six of seven seeds the proxies [propose timestamps](../docs/design/writes.md#two-rounds), and in some they do so with a wrong clock.

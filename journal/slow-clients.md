@@ -105,3 +105,12 @@ A client that read 16 MiB at once and then 12 KiB/s was disconnected. Linux wake
 free, which at 4 MiB takes 110 s. A blocked write now polls `SIOCOUTQ` 16 times per timeout. That alone is marginal: a receiver
 announces no window below a sixteenth of its buffer, which is 384 KiB, or 32 s, of a 6 MiB one. The buffer grows only
 when the client has read quickly, so the timeout grows with the bytes that the connection has delivered.
+
+## Detailed rules
+
+### The last piece on a slow link
+
+The wait of a piece for its windows fails only if the client has left, or if servers that the piece needs have acknowledged nothing for 5 s. A piece does not wait for the slowest servers. They share a bounded amount of unsent bytes, and repair rebuilds the fragments that they miss.
+
+Only the last piece and its commit must fit into the deadline. When pieces are slow, an upload therefore ends with an empty piece, and its commit takes the connection for reads. A last piece that is late nevertheless gets `SlowDown`, and
+has no effect. Below 6 Mbit/s, a single piece outlasts the deadline.

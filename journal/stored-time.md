@@ -43,3 +43,28 @@ for a request that restarts the age, because the replacement may be an expiry.
 Every seed of the simulator now checks that the age of a PUT, a completion or a self-copy starts with its request. That check needed the start time of an attempt, which turned out to be unset.
 The existing check that no failed change replaces a repeated completion had compared with it, and so could not fail. Once it could, it failed on seed 422, through a flaw of its own: it took the object
 for current although the retry's read had committed a later DELETE.
+
+## Detailed rules
+
+### The servers' time
+
+Dates and expiry depend on a clock. The **servers' time** is the median of the wall clocks in the replies, which neither the proxy's clock nor those of four servers can falsify:
+
+- Five clocks suffice if they agree within 250 ms. Otherwise it takes nine.
+- The first replies may all come from one host with a wrong clock. If their median is more than a minute from the proxy's own clock, it therefore takes ten.
+- If the median of those is still that far ahead, the fifth lowest clock counts, unless that is more than a minute behind.
+- Expiry and repair have no proxy's clock to compare with, and always take ten. If five of those are more than a minute ahead of the other five, they wait for an eleventh. Without
+  one they take the fifth lowest, because a time in the future would raise the write watermark permanently.
+
+A tombstone keeps the header timestamp or stored time of the state that it replaces, if that is later than its own. The [date](../docs/user/s3-api.md#dates-as-validators) of the deleted object thus cannot validate the next version.
+
+### Requests that set the stored time
+
+| Request | Why its timestamps do not give the age |
+|---|---|
+| A write whose timestamp is over a minute ahead of the servers' time | It must sort above the key's last version and the partition's write watermark, which wrong clocks may once have put into the future. |
+| A [retry of a completion](../docs/design/multipart.md#retries) | It keeps the timestamp of the first attempt, which can be days old. |
+| A self-copy | It keeps the version. If it repeats the headers, it also keeps their time, so that it undoes no concurrent update. |
+
+The stored time of a version only rises, so a request that sets it undoes nothing. It needs cluster version 4. An object that was written with
+a postdated timestamp before that keeps its late expiry until it is overwritten or copied to itself.

@@ -96,3 +96,18 @@ The 100,000 seeds from 51002000000 passed before proposals became reachable. In 
 Of 40,000 earlier seeds one failed, because the check of refusals did not know the reservations in memory.
 
 Real processes passed the history check while 3, and then all 14, servers were killed under a contended load with conditional writes. The rolling upgrade from ba600c4 passed too.
+
+## Detailed rules
+
+### Withdrawn reservations and wrong clocks
+
+A PUT that fails before its commit discards its fragments, which withdraws its reservation too. A fragment that repair collects leaves its reservation behind, because an old disk can still bring the marker back.
+
+Any proposed timestamp keeps the order of changes, but one from the future would postdate its key. A proxy therefore proposes only if its clock has agreed with the servers' time in its previous change, and has not stepped since.
+
+### The tag ceiling
+
+Without five voters, as after a power failure, only a bound survives. Each server stores a **tag ceiling**, which it keeps 5 to 10 s above the proposed timestamps, and reserves nothing above it in memory. A restart makes that ceiling the
+**tag watermark** of each partition, which counts as a reservation of every key. Catch-up replaces the watermark by the highest of its sources, so it disappears unless most of the partition has crashed together. A planned stop stores the reservations and lowers the ceiling.
+
+A watermark that stays has one cost. An object that is older than the watermark expires only while all 14 of its servers vote, because a missing one may have the marker of a failed update.

@@ -48,29 +48,54 @@ It also keeps the ID zero from being written again after its deletion record.
 
 ## Cost
 
-`scripts/with-cluster 'bin/ecstore dev' scripts/run-versioning-benchmark` on one 32-core AMD EPYC: atlas, 20,000 keys, 1,024 clients, three runs.
+[The user's page](../docs/user/versioning.md#cost) has the present figures. A first comparison, with three runs of the same workload, checked that an unversioned bucket pays nothing:
 
 | Case | Thousand operations a second | CPU-µs per operation |
 |---|---|---|
 | Unversioned, versioning commits reverted | 100, 117, 115 | 195, 169, 171 |
 | Unversioned | 112, 114, 107 | 175, 174, 181 |
-| History interval | 65, 75, 72 | 321, 281, 291 |
-| Every version | 43, 48, 44 | 512, 477, 504 |
 
-The first two rows also differ by eight unrelated commits. With every version kept, 6 to 13 requests a run were unanswered, and hot keys refused some.
-A key that was written 20 times a second with an interval refused none, at a p99 of 8 to 9 ms.
+The two rows also differ by eight unrelated commits.
 
-Two targets are missed:
+## Why a history interval misses its target
 
-- **The history interval reaches 58 to 67% of the unversioned rate,** against 70%. The proxy's profile is flat. A write takes four rounds instead of two, and a tag update takes five more requests and a full commit.
-- **A restore does 3,000 to 3,200 keys a second** at its default concurrency of 256, against 10,000. The next section has the causes.
+The target is 70% of the unversioned rate, and three runs of `scripts/run-versioning-benchmark` kept 60, 66 and 65%. The machine's processors are the limit in both cases, so the script also runs each operation alone:
 
-## Why the targets are missed
+| Operation | CPU-µs, unversioned | CPU-µs, with an interval | Added to an operation of the mix, by the medians |
+|---|---|---|---|
+| GET | 66, 69, 71 | 84, 69, 73 | 3 |
+| PUT | 575, 478, 484 | 1,299, 1,187, 1,285 | 86 |
+| Tag update | 410, 332, 345 | 633, 571, 595 | 45 |
+| The mix | 192, 172, 179 | 337, 283, 293 | 114 |
 
-A tester (a model) counted the servers' requests on a dev cluster with 10,000 tiles. The machine was busy, so nothing here is a timing, and the rates after these changes have not been measured.
+The mix would have to lose 37 µs. **The largest cost is that a PUT is a conditional write,** with 61 requests instead of 28 and two more synced records on each server. The chain of conditional writes is what keeps the versions, so that cost is not avoidable.
+The profiles of a proxy and a server under only changes are flat, and none of these savings was built:
 
-**A restored key takes about 200 messages and two conditional writes in sequence.** That cost 3.2 ms of CPU in the cluster and 0.8 ms in the command, so 32 cores cannot exceed about 8,000 keys a second. The target needs a cheaper
-conditional write, or a larger cluster. Three things kept it further below that limit:
+| Saving | Estimate | Why not |
+|---|---|---|
+| No probe for a tag update of the current version | The probes of all changes are 6% of a proxy's profile, so about 5 µs of the mix | It needs a new proof for a version that returns to the head. |
+| Pooled operations, as in an unversioned bucket | All allocation is 9.5% of that profile, so under 10 µs | The states outlive their operations here. |
+| A commit with only the tags | Not measured | The headers of a conditional version have a timestamp, which that form of the commit and of its log record cannot carry. |
+| No read of the entry after a tag update | 5 requests | It needs a mark on the head that every copy of it sets, which is a new rule for the race with a DELETE. |
+
+Even a tag update at the unversioned price would only just reach the target.
+
+## Why a restore misses its target
+
+The target is 10,000 keys a second. The same script restores 20,000 keys with `--concurrency 1024`. The CPU time is that of the whole machine.
+
+| Source of the copies | Thousand keys a second | CPU-ms per key | Of which the command |
+|---|---|---|---|
+| Null versions | 4.2, 5.0, 4.9 | 5.0, 4.5, 4.6 | 0.7 |
+| Versions with IDs | 5.3, 5.4, 5.4 | 3.7, 3.8, 3.7 | 0.6 |
+| None (`--dry-run`) | 9.8, 10.7, 11.0 | 0.2 | 0.07 |
+
+**A restored key takes about 200 messages and two conditional writes in sequence,** so even 32 busy cores could not exceed 8,700 keys a second. A larger cluster would next meet the listing, whose pages are sequential, at about 10,000.
+Commands for several prefixes can run at once.
+
+These runs preceded the placeholders, which a write needs to keep a head that can be dropped. With them, a restore of 5,000 keys took 291 requests per key in a bucket with an interval, and 195 without one. That was not timed.
+
+The rate was 3,000 to 3,200 for null versions before these three changes, which were not timed separately:
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -78,7 +103,31 @@ conditional write, or a larger cluster. Three things kept it further below that 
 | The source of each copy was a null version, whose search is a listing. A proxy runs only 4 to 16 listings at once. | 48,000 list requests for 10,000 keys. 75 copies got 503, and none after the changes. | A listing of up to 16 entries in one partition has its own limit of 128. That also applies to each deletion of a current version. |
 | Reading an entry stored a whole copy for it, and counted as a miss of the policy for tiles. | 9,325 copies for 10,000 keys, and none now. | Reads of entries neither expect nor restore a copy. |
 
-**With a history interval, the atlas mix takes 20.5 requests and 12.8 log records per operation, against 15.8 and 9.6.** Those ratios are 77% and 75%. A PUT adds 28 ballot messages and a tag update 5 reads, which the rules need.
-Every change also probes its client, which was 5.7% of the proxy's profile. No other part stood out. An update of the current version's tags could use the proof without a probe, but that would save only part of those 5.7%, and was not built.
-
 Exact IDs of null versions in the listing of `restore` were built and dropped. Their test could not fail, because a change of the setting takes longer than the second to which `Last-Modified` is rounded.
+
+## Long histories
+
+`restore` listed every version of every key, at 20,000 versions a second. A tile with an interval of an hour has 720 versions after 30 days, which would have left 28 keys a second on a cluster of any size.
+
+| Option | Result |
+|---|---|
+| The client skips the rest of a key at the end of a page | Not built. It still reads a page for each long history. |
+| The proxy makes one lookup for each changed key | Not built. A lookup costs about as much as the 0.8 ms by which a null version exceeds one with an ID, which is ten entries of a range. |
+| **The proxy reads one page of the range, and looks up only the keys beyond it** | Chosen, as the parameter `x-ecstore-version-at`. The dry run of 500 keys with 17,000 versions fell from 0.84, 0.89 and 0.86 s to 0.11, 0.12 and 0.12 s. |
+
+## Counting a promoted version
+
+A version that had become current again counted as an object and as a noncurrent version, also toward a quota, because its entry stays. Removing the entry would let a concurrent write lose the version.
+The head therefore has a flag, the servers count such heads separately, and the control plane subtracts them. The entry that a failed write leaves behind still counts until the key's next write makes it a version.
+
+## Detailed rules
+
+### A large body when a write starts over
+
+A body above 2.5 MiB is no longer in memory when step 4 starts over.
+It therefore lands once under a key that never gets a marker, and each attempt links those fragments.
+
+### Failed tag updates at two keys
+
+A [failed update](../docs/design/writes.md#failed-changes) must not outrank a later one at the other key, whatever the clocks say. After its reservation, a merge therefore checks the client of its own update, or that the head
+whose tags it copies is still current. An update of a [promoted](../docs/formats/versioning.md) head also exceeds the tags and reservations of that entry.

@@ -87,3 +87,13 @@ runbook tells the operator to delete listed objects. Repair now tries the copy s
   cached. That matters for disks with few operations a second, and needs support in the store.
 - **Confirms inside other requests.** They already share packets with them. A server's work is in applying one, which stays.
 - **A background pass that creates copies.** It would read every small object of the cluster once, including those that nobody asks for.
+
+## Detailed rules
+
+### Limits of whole copies
+
+Below cluster version 4, and while its links are slow, a proxy sends copies only up to 128 KiB.
+
+### Digests beside former holders
+
+At most four requests of a read allow a digest, and each former holder of the partition takes one of them. With more than two former holders, reads rely on neither digests nor whole copies, because they need all spare requests.

@@ -153,3 +153,17 @@ batch finds another schedule in which it runs short. [The simulator's entry](sim
 
 - 30582462, whose fix was not tried: keep a target while a pending first reply can still complete it.
 - 30964271, a [defect of the write](simulator.md#fragments-lost-during-a-commit), fixed in 4b36618.
+
+## Detailed rules
+
+### When a fragment counts as intact
+
+A fragment counts as intact if it has just passed its checksums. The exception is the first second after a fragment of the version has landed. A read
+then trusts the servers' lists, as the writer does, so a read that overlaps a write verifies nothing. It also trusts the marker's **slot list**, which says which
+server has acknowledged each fragment, as long as that server has not restarted.
+
+A server verifies up to 1 MiB of older unconfirmed fragments before it replies, and a voter at most 16 of them. Anything more takes a **probe**, which is a query
+that makes the server verify up to 256 MiB. A probe and a write-back are two follow-ups to one slot, which the budget cannot always afford. A read that expects to
+need probes, or has more than two former holders, therefore lets its first requests verify.
+
+A server lists at most 256 fragments of other versions of a key. A read finds any further one only by fetching it.

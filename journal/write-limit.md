@@ -110,3 +110,72 @@ The first second has 40 to 90 ms with any limit, while 4,096 connections open. A
 | Sweeps at most 0.4 ms apart | 35,800 | 14 to 38 |
 
 **Twice the viewers' p99 is still missed:** a steady flood gives them 7 to 17 ms, against 2.3 alone. The flood's connections also open so slowly that it first looks like a load that may fit, and often gets a trial.
+
+## Which seconds make the tail of a flood
+
+An experimental build logged each limiter every 10 ms. The load was 20,000 GETs beside 70,000 offered PUTs a second, on idle machines with 32 cores, where saturation gives about 46,000 PUTs a second.
+
+### The floor
+
+Here the writers simply sent at a fixed rate, and nothing was refused. Each cell is the viewers' p99 in milliseconds, in one run of 3 s.
+
+| PUTs a second | Virtual disk | tmpfs | The generator on 8 cores of its own | Cores that proxies, servers use | Their threads that wait for a core |
+|---|---|---|---|---|---|
+| None | 2.4 | 2.6 | 3.5 | 4.9, 2.6 | 2.8, 2.3 |
+| 10,000 | 4.2 | 3.6 | 7.5 | 6.9, 7.4 | 2.4, 4.9 |
+| 20,000 | 8.0 | 4.7 | 5.9 | 7.7, 8.2 | 1.8, 4.8 |
+| 28,000 | 7.3 | 10.4 | 9.0 | 8.6, 9.0 | 1.2, 4.7 |
+
+The last two columns belong to the first. The generator's own sends were 1 to 5 ms late at the p99, which is part of each figure. Neither the disk nor the generator's place makes a consistent difference.
+
+**No limiter can meet the target on this machine.** Twice the viewers' p99 allows 10,000 to 20,000 PUTs a second, which is under half of the remaining capacity, and 60% of it already triples the p99.
+About six threads wait for a core at any time, although 12 cores are idle.
+
+### The limiter
+
+| Period | Viewers' p99 of each 0.25 or 0.5 s, ms | Median of a read in the proxy, ms |
+|---|---|---|
+| The first 0.25 s, while the connections open | 8 to 10 | 2 |
+| A trial at both proxies, for 2 to 3 s | 15 to 29 | 3 to 6 |
+| A trial at one proxy, while the other refuses | 30 to 85 | 4 to 12 |
+| The steady state | 5 to 10, and up to 32 during a collection | 2 |
+
+So the steady state is at the floor, and **the trial makes the tail.** All nine runs with trials had one in their first 0.5 s. The flood fills its 4,096 connections in 150 ms, so a proxy sees a demand of 18,000 to 20,000 a second instead of 35,000.
+A load that fits showed 17,000. The connections then move between the proxies, which looks like a growing queue.
+
+The high target never binds on such a machine, so a trial admitted every write that the clients had. If the other proxy refused, that was all 4,096 at one proxy. Its queue was then empty, so the trial went on.
+
+| Option | Result |
+|---|---|
+| No trial, and one refusal for each write | A p99 of 8.9 ms at 28,700 PUTs a second, in one run. Three tests of loads that fit then have refusals |
+| A trial only while the arrivals are near their peak | 51, 29 and 57 ms against 41 and 27. Every run still had a trial |
+| One refusal for each write instead of four | 19 ms in one run, but a 503 took 220 ms. The refusals also measure the demand, so floods in the model got trials |
+| **Wrong guess: the proxy accepts connections too slowly** | A connection costs it 20 to 40 µs, which allows three times the observed rate |
+| **A trial raises the limit only to 1,024 writes** (chosen) | Below |
+
+The code without and with that bound alternated three times, with 20,000 keys. The host withheld 10, 9 and 61 CPU-seconds from the old runs, and 11, 78 and 1 from the new ones. No viewer was refused.
+The new build also had the [shedding of writes](burst-recovery.md), which was removed afterwards. It needs more reads than writes and a median of 10 ms, and the viewers' median was about half of that.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 20,000 GETs beside 70,000 offered PUTs a second for 6 s | GET p99, ms | 75, 11, 56 | 15, 20, 15 |
+| | PUTs a second | 32,400, 25,200, 21,300 | 34,300, 28,500, 33,900 |
+| | Median time of a 503, ms | 1.9, 0.5, 42 | 58, 146, 78 |
+| 50,000 GETs beside 35,000 PUTs a second for 3 s | GET p99, ms | 79, 90, 78 | 26, 22, 24 |
+| | PUTs a second | 33,400, 33,300, 26,900 | 28,400, 27,600, 33,400 |
+| | Unanswered PUTs | 0, 0, 16,200 | 15,500, 18,000, 0 |
+
+**The price is that a load at the edge of the capacity is refused more often,** here in two runs instead of one, and that a 503 takes longer. The earlier code served that load at four times the target for the viewers' p99, and viewers come first.
+The usual mix has the high target without a trial, so the bound does not apply to it.
+
+## Detailed rules
+
+### Trials and pauses
+
+To decide whether a demand may fit, the proxy models the cluster as a queue with random arrivals, and estimates its capacity from the present rate and latency. Nothing is refused during a first trial, and a trial that fails is repeated after a minute.
+A trial raises the limit only to 1,024 writes, because more would add little throughput and stall the reads.
+A proxy lowers either target as it serves more of its demand, which equalizes the shares of the proxies.
+
+A latency does not show whether the writes or a lag of the servers cause it. The proxy therefore **pauses** the writes if the latency is twice the high target, and for about 30 ms every 2 s while they wait. The latency that remains becomes the base.
+If the proxy's own timers are late by an eighth of that latency, the cause is its lack of processor time and not a lag. The base then rises only to the level of saturation.
+All proxies pause, and end their trials, at the same wall-clock times, because each would otherwise take the others' writes for a lag.

@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: 'Repair found objects with 11 or fewer reachable fragments. See `ecstore repair status`.'
       - alert: EcstoreRepairBacklog
-        expr: sum(ecstore_repair_unsettled_keys) > 0
+        expr: sum(ecstore_repair_unsettled_keys) > 0 and max(ecstore_control_degraded_partitions) > 0
         for: 2h
         labels: {severity: warning}
         annotations:

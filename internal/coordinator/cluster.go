@@ -48,12 +48,12 @@ type Cluster struct {
 	overloadEnd atomic.Int64
 	// hasJitter is the result of detectJitter.
 	hasJitter atomic.Bool
+	// spareVoteEnd is the uptime at which the last jitter no longer counts for NeedsSpareVotes.
+	spareVoteEnd atomic.Int64
 	// lagEnd is the latest Node.lagEnd, or 0 once that has passed.
 	lagEnd atomic.Int64
 	_      [prefetch.LineBytes]byte
 	pieces pieceQueue
-	// fetchBacklogEnd is the uptime until which fetched fragments count as queued on LaneInteractive.
-	fetchBacklogEnd atomic.Int64
 }
 
 // view pairs a map with its nodes, which are created on first use and indexed by ID.

@@ -8,13 +8,14 @@ import (
 )
 
 // A change needs several round trips within one deadline, so its short messages avoid the connections on which fragments queue.
+// That is decided for each connection, which the servers of a storage host share. A second one to every host would double the
+// packets, and a large cluster always has a slow host.
 
 // observeReplyQueue follows each reply. A slow disk also triggers it, which costs only a connection.
 func (n *Node) observeReplyQueue(class trafficClass, latency, now time.Duration) {
-	c := n.cluster
-	if deadline := c.config.Timing.Deadline; class == classFetch && latency > deadline/20 {
-		c.fetchBacklogEnd.Store(int64(now + deadline))
+	if deadline := n.cluster.config.Timing.Deadline; class == classFetch && latency > deadline/20 {
 		n.fetchBacklogEnd.Store(int64(now + deadline))
+		n.Peer.MarkLateReplies(rpc.LaneInteractive, now+deadline)
 	}
 }
 
@@ -38,15 +39,24 @@ func (c *Cluster) HasFetchBacklog(key string) bool {
 	return c.needsAnyNode(key, func(node *Node) bool { return now < node.fetchBacklogEnd.Load() })
 }
 
+// hasQueuedFragments reports whether a reply on LaneInteractive would wait behind the fragments of this server or of another on its host.
+func (n *Node) hasQueuedFragments(now time.Duration) bool {
+	return int64(now) < n.fetchBacklogEnd.Load() || n.Peer.HasLateReplies(rpc.LaneInteractive, now)
+}
+
 // chooseConnection prefers the connection of reads, whose batches all requests then share. It keeps the commit
 // of a bulk write behind the first land to its slot, whose fragment the reply must list.
 func (r *Run) chooseConnection(slot protocol.Slot, request *protocol.Request) rpc.Lane {
-	if !r.FetchesFragments && int64(r.now) < r.cluster.fetchBacklogEnd.Load() {
-		r.shortLane = rpc.LaneChange
+	if !r.FetchesFragments && r.Nodes[slot].hasQueuedFragments(r.now) {
+		r.changeLaneSlots.Add(slot)
 	}
-	if r.lane == rpc.LaneInteractive || r.DrainedSlots.Contains(slot) ||
-		r.permit != nil && request.NeedsDeadline() && r.answered[classBulk].Contains(slot) {
-		return r.shortLane
+	isShort := r.lane == rpc.LaneInteractive || r.DrainedSlots.Contains(slot) ||
+		r.permit != nil && request.NeedsDeadline() && r.answered[classBulk].Contains(slot)
+	switch {
+	case !isShort:
+		return r.lane
+	case r.changeLaneSlots.Contains(slot):
+		return rpc.LaneChange
 	}
-	return r.lane
+	return rpc.LaneInteractive
 }

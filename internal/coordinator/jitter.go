@@ -17,6 +17,8 @@ const (
 	lateFractionScale       = 1 << 20
 	lateFractionSampleCount = 256
 	minJitterFraction       = lateFractionScale / 100
+	// spareVoteDuration bridges the gaps of the detector, which covers only a tenth of a second of a busy proxy.
+	spareVoteDuration = 2 * time.Second
 )
 
 // lateFraction is the moving average of the replies that take over minHedgeMultiple median votes.
@@ -47,13 +49,22 @@ func (c *Cluster) detectJitter(class trafficClass, latency, now time.Duration) {
 	if c.hasJitter.Load() != hasJitter {
 		c.hasJitter.Store(hasJitter)
 	}
+	if hasJitter && c.spareVoteEnd.Load() < int64(now+spareVoteDuration/2) {
+		c.spareVoteEnd.Store(int64(now + spareVoteDuration))
+	}
 	if score := &c.latencies[classFetch].spreadScore; hasJitter && score.Load() != 0 {
 		score.Store(0)
 	}
 }
 
-// HasJitter reports whether many replies are late, although the disks are prompt and the proxy is not overloaded.
-func (c *Cluster) HasJitter() bool { return c.hasJitter.Load() }
+// NeedsSpareVotes reports whether many replies have recently been late although the disks were prompt, and the proxy is not overloaded.
+func (c *Cluster) NeedsSpareVotes() bool {
+	return c.spareVoteEnd.Load() != 0 && c.needsSpareVotesAt(getUptime())
+}
+
+func (c *Cluster) needsSpareVotesAt(now time.Duration) bool {
+	return int64(now) < c.spareVoteEnd.Load() && int64(now) >= c.overloadEnd.Load()
+}
 
 // getHedgeCost returns the tokens for one request of a hedge.
 func (c *Cluster) getHedgeCost(class trafficClass) int64 {

@@ -33,11 +33,11 @@ func TestJitterNeedsLateVotesAndPromptDisks(t *testing.T) {
 		{time.Millisecond, true, true, false},
 	} {
 		observeReplies(cluster, step.median, step.hasLateVotes, step.hasLateFetches)
-		require.Equal(t, step.expected, cluster.HasJitter(), "%+v", step)
+		require.Equal(t, step.expected, cluster.hasJitter.Load(), "%+v", step)
 	}
 	cluster.ReportOverload(time.Hour)
 	observeReplies(cluster, 4*time.Millisecond, true, true)
-	require.False(t, cluster.HasJitter())
+	require.False(t, cluster.hasJitter.Load())
 }
 
 func TestQueueingDisksEndJitter(t *testing.T) {
@@ -66,6 +66,20 @@ func TestOnlyRemoteServersShowJitter(t *testing.T) {
 		for index := range 8 * latencySampling * lateFractionSampleCount {
 			f.run.recordLatency(0, classRead, nil, [...]time.Duration{4, 4, 4, 40}[index%4]*time.Millisecond)
 		}
-		require.Equal(t, !f.run.Nodes[0].isLoopback, f.cluster.HasJitter())
+		require.Equal(t, !f.run.Nodes[0].isLoopback, f.cluster.hasJitter.Load())
 	}
+}
+
+func TestSpareVotesOutlastJitterButNotOverload(t *testing.T) {
+	cluster := newFixture(t, 0).cluster
+	require.False(t, cluster.NeedsSpareVotes())
+	start := getUptime()
+	observeReplies(cluster, 4*time.Millisecond, true, true)
+	observeReplies(cluster, 4*time.Millisecond, false, false)
+	require.False(t, cluster.hasJitter.Load())
+	require.True(t, cluster.needsSpareVotesAt(start+spareVoteDuration/2))
+	require.False(t, cluster.needsSpareVotesAt(getUptime()+spareVoteDuration))
+
+	cluster.ReportOverload(time.Hour)
+	require.False(t, cluster.needsSpareVotesAt(start+spareVoteDuration/2))
 }

@@ -49,7 +49,7 @@ type Node struct {
 	lagEnd    atomic.Int64
 	clock     atomic.Pointer[clockSample]
 	diskScore atomic.Int32
-	// fetchBacklogEnd is the uptime until which the server counts for Cluster.HasFetchBacklog.
+	// fetchBacklogEnd is the uptime until which the server's fragments count as queued on LaneInteractive.
 	fetchBacklogEnd atomic.Int64
 	// expiredFragmentTime is the uptime of the first of the recent calls of observeExpiredFragment.
 	expiredFragmentTime atomic.Int64

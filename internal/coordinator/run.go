@@ -74,11 +74,11 @@ type Run struct {
 	cluster *Cluster
 	permit  *PiecePermit
 	lane    rpc.Lane
-	// shortLane is the connection of LaneInteractive that the Run uses.
-	shortLane rpc.Lane
-	partition protocol.PartitionID
-	joining   protocol.SlotSet
-	result    resultChannel
+	// changeLaneSlots get their short messages on LaneChange instead of LaneInteractive.
+	changeLaneSlots protocol.SlotSet
+	partition       protocol.PartitionID
+	joining         protocol.SlotSet
+	result          resultChannel
 	// started is the Operation until completer has its result.
 	started   quorum.Operation
 	completer Completer
@@ -149,7 +149,7 @@ func (r *Run) startOperation(operation quorum.Operation, permit *PiecePermit, co
 	r.started, r.completer = operation, completer
 	timing := r.cluster.config.Timing
 	r.beginEvent()
-	r.permit, r.shortLane, r.random = permit, rpc.LaneInteractive, rand.Uint64()
+	r.permit, r.changeLaneSlots, r.random = permit, 0, rand.Uint64()
 	r.operation, r.references, r.resultSent, r.contacted = operation, 2, false, 0
 	r.outstanding, r.answered, r.isCommitting = slotsByClass{}, slotsByClass{}, false
 	r.schedule = schedule{start: r.now, replyTimeout: r.now + timing.GetReplyTimeout(), deadline: r.now + timing.Deadline}

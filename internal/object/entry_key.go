@@ -9,6 +9,9 @@ import (
 // EntryNamespace starts the store key of every entry, which holds a noncurrent version or a deletion record.
 const EntryNamespace = "\xfb"
 
+// PromotedNamespace starts no store key. It precedes the prefix of a usage counter that has only the objects with Envelope.IsPromoted.
+const PromotedNamespace = "\xf9"
+
 // entryIDEncoding keeps the order of its input, and uses only the continuation bytes of UTF-8, so no delimiter matches its output.
 var entryIDEncoding = func() *base64.Encoding {
 	var alphabet [64]byte

@@ -22,6 +22,9 @@ func TestAbandonedNodeSurvivesEncodingAndMerging(t *testing.T) {
 	require.ErrorContains(t, abandoned.Validate(), "abandoned=true")
 	abandoned.Nodes[0].State = StateRemoved
 
+	// The weight, the state with bit 5, and the group end the stored node.
+	stored := abandoned.appendNode(nil, abandoned.Nodes[0])
+	require.Equal(t, byte(StateRemoved)+32, stored[len(stored)-2])
 	decoded, err := Decode(abandoned.Encode())
 	require.NoError(t, err)
 	require.Equal(t, abandoned.Nodes, decoded.Nodes)

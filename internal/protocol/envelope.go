@@ -33,7 +33,9 @@ type Envelope struct {
 	IsHidden bool
 	// IsDeletionRecord says that the version with HistoryID has been deleted. It requires IsHidden.
 	IsDeletionRecord bool
-	HistoryID        HistoryID
+	// IsPromoted says that the version has become current again as a copy of its entry, which stays. Usage counts the two once.
+	IsPromoted bool
+	HistoryID  HistoryID
 	// Stamp is the position of a replicated object in the history of its source, in at most MaxStampLength bytes.
 	Stamp string
 }
@@ -48,7 +50,8 @@ const (
 	envelopeIsDeletionRecord
 	envelopeHasHistoryID
 	envelopeHasStamp
-	envelopeFlagMask = envelopeHasStamp<<1 - 1
+	envelopeIsPromoted
+	envelopeFlagMask = envelopeIsPromoted<<1 - 1
 	envelopeTag      = 0x80
 )
 
@@ -64,6 +67,11 @@ func HasHiddenFlag(attributes string) bool {
 	return HasEnvelope(attributes) && attributes[0]&envelopeIsHidden != 0
 }
 
+// HasPromotedFlag reports whether attributes have Envelope.IsPromoted.
+func HasPromotedFlag(attributes string) bool {
+	return HasEnvelope(attributes) && attributes[0]&envelopeIsPromoted != 0
+}
+
 // Wrap returns the attributes that consist of e and content, which must have no envelope. The zero Envelope adds nothing.
 func (e Envelope) Wrap(content string) string {
 	if e == (Envelope{}) {
@@ -75,6 +83,9 @@ func (e Envelope) Wrap(content string) string {
 	}
 	if e.IsDeletionRecord {
 		buffer[0] |= envelopeIsDeletionRecord
+	}
+	if e.IsPromoted {
+		buffer[0] |= envelopeIsPromoted
 	}
 	if !e.HistoryID.IsZero() {
 		buffer[0] |= envelopeHasHistoryID
@@ -97,6 +108,7 @@ func SplitEnvelope(attributes string) (e Envelope, content string) {
 	}
 	flags, content := attributes[0], attributes[1:]
 	e.IsHidden, e.IsDeletionRecord = flags&envelopeIsHidden != 0, flags&envelopeIsDeletionRecord != 0
+	e.IsPromoted = flags&envelopeIsPromoted != 0
 	if flags&envelopeHasHistoryID != 0 {
 		if len(content) < historyIDLength {
 			return Envelope{}, attributes

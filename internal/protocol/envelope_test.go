@@ -11,6 +11,7 @@ func TestEnvelopeKeepsItsStoredBytes(t *testing.T) {
 	for expected, envelope := range map[string]Envelope{
 		"\x01a":           {},
 		"\x81\x01a":       {IsHidden: true},
+		"\x90\x01a":       {IsPromoted: true},
 		"\x88\x02xy\x01a": {Stamp: "xy"},
 		"\x87\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x02\x01a": {IsHidden: true, IsDeletionRecord: true, HistoryID: HistoryID{1, 2}},
 	} {
@@ -19,6 +20,7 @@ func TestEnvelopeKeepsItsStoredBytes(t *testing.T) {
 		require.Equal(t, envelope, decoded)
 		require.Equal(t, "\x01a", content)
 		require.Equal(t, envelope.IsHidden, HasHiddenFlag(expected))
+		require.Equal(t, envelope.IsPromoted, HasPromotedFlag(expected))
 	}
 }
 

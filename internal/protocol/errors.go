@@ -36,9 +36,12 @@ const (
 const (
 	ErrContended Refusal = "concurrent requests outbid every ballot"
 	ErrUndecided Refusal = "the conditional change was proposed, and its outcome is unknown"
-	// ErrGuarded is the result of an Update that may not be acknowledged before ResolveGuard.
+	// ErrGuarded is the result of an Update that may not be acknowledged before change.ContinueUpdate.
 	ErrGuarded Refusal = "a concurrent conditional change depends on the replaced metadata"
 )
+
+// ErrReplaced is the result of an Update that has sent no marker, and that change.ContinueUpdate repeats on a newer version.
+const ErrReplaced Refusal = "the version was replaced during each read of the update"
 
 // ErrNoSpace is ErrNotLanded for a Write that full disks have refused.
 const ErrNoSpace Refusal = "too many servers have no free disk space"

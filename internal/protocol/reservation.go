@@ -17,16 +17,22 @@ type Reservation struct {
 // IsZero reports whether r reserves nothing.
 func (r *Reservation) IsZero() bool { return r.Write.Version.IsZero() && r.Update.Version.IsZero() }
 
+// Merge raises r to cover other. The Update of a newer version displaces that of an older one.
 func (r *Reservation) Merge(other *Reservation) {
-	if other.Write.Version.Compare(r.Write.Version) > 0 {
-		r.Write.Version = other.Write.Version
+	r.MergeWrite(&other.Write)
+	r.Update.Merge(&other.Update)
+}
+
+// MergeWrite raises the version and each timestamp of r.Write to those of write.
+func (r *Reservation) MergeWrite(write *StateID) {
+	if write.Version.Compare(r.Write.Version) > 0 {
+		r.Write.Version = write.Version
 	}
-	for register, timestamp := range other.Write.Metadata {
+	for register, timestamp := range write.Metadata {
 		if timestamp.Compare(r.Write.Metadata[register]) > 0 {
 			r.Write.Metadata[register] = timestamp
 		}
 	}
-	r.Update.Merge(&other.Update)
 }
 
 // releaseReservation removes the parts of the reservation of k that its confirmed marker covers, and a Consensus that is then empty.

@@ -165,8 +165,15 @@ func TestCacheMatchesMapAndReturnsItsBlocks(t *testing.T) {
 			c.validate(key, c.find(key), &state)
 		} else {
 			length := []int{0, maxBlockStoredBytes, random.IntN(maxBlockStoredBytes * 5 / 4)}[min(2, random.IntN(20))]
+			staleEntry, staleBytes := c.loadEntry(key, new(cacheEntry), true)
+			staleState, staleBody := state, bodies[key]
 			state, bodies[key] = *buildState(step + 1), content[random.IntN(maxBlockStoredBytes):][:length]
 			c.insert(key, &state, buffer.NewShared(bodies[key]))
+			// A read that began before the replacement keeps its version, and its validation must not affect the new one.
+			require.Equal(t, staleState, staleEntry.getState())
+			require.True(t, bytes.Equal(staleBody, staleBytes.GetBytes()), "key=%q has the bytes of another version", key)
+			staleBytes.Release()
+			c.validate(key, staleEntry, &staleState)
 		}
 		states[key] = state
 	}

@@ -103,7 +103,7 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 			return nil, err
 		}
 	}
-	if p.cluster.HasJitter() {
+	if p.cluster.NeedsSpareVotes() {
 		options.SpareVotes = max(options.SpareVotes, chooseJitterSpareVotes(options.KnownBytes))
 	}
 	call.run.FetchesFragments = options.Sink != nil

@@ -26,7 +26,7 @@ func (p *spareVotePolicy) chooseSpareVotes(streak *overwriteStreak) int {
 // gains less, since it needs the whole copy, and each further vote can cost it a disk read. See journal/jitter.md.
 func chooseJitterSpareVotes(hasCachedBytes bool) int {
 	if hasCachedBytes {
-		return 2
+		return 3
 	}
 	return 1
 }

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -44,9 +43,9 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
 	})
 	update, err := &call.update, call.run.Execute(&call.update)
-	if errors.Is(err, protocol.ErrGuarded) {
+	if change.NeedsContinuation(err) {
 		call.run.Recycler = nil // The further operations may refer to entryMemory for longer than the run lasts.
-		update, err = change.ResolveGuard(executor{p, client}, key, update)
+		update, err = change.ContinueUpdate(executor{p, client}, key, update)
 	}
 	if err != nil {
 		return classifyError(err)

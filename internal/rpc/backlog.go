@@ -1,6 +1,9 @@
 package rpc
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // CountUnsentBytes returns the bytes of lane that wait for room on the network. It makes a system call.
 func (p *Peer) CountUnsentBytes(lane Lane) int {
@@ -20,6 +23,19 @@ func (p *Peer) CountUnsentBytes(lane Lane) int {
 	}
 	count, _ := socket.CountUnsent() // A closed socket has no backlog.
 	return count
+}
+
+// MarkLateReplies makes HasLateReplies true until the ReadClock value end, for all peers that share the connection of lane.
+func (p *Peer) MarkLateReplies(lane Lane, end time.Duration) {
+	if channel := p.loadChannel(lane); channel != nil {
+		channel.connection.lateReplyEnd.Store(int64(end))
+	}
+}
+
+// HasLateReplies reports whether a mark of MarkLateReplies applies to the connection of lane at the ReadClock value now.
+func (p *Peer) HasLateReplies(lane Lane, now time.Duration) bool {
+	channel := p.loadChannel(lane)
+	return channel != nil && int64(now) < channel.connection.lateReplyEnd.Load()
 }
 
 // DiscardBacklog closes the connection of lane, and so discards the replies that queue in its socket and in the server.

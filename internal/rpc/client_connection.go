@@ -44,6 +44,8 @@ type clientConnection struct {
 	reportsUtilization bool
 	// redialTime is the ReadClock value at which the dial back-off ends.
 	redialTime atomic.Int64
+	// lateReplyEnd is the ReadClock value until which Peer.HasLateReplies is true.
+	lateReplyEnd atomic.Int64
 
 	// The fields from link.mutex on are those that every message changes. They change under it.
 	link

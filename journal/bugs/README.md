@@ -20,6 +20,7 @@ Older files use [older terms](../README.md).
 - [A suspended read counted a marker that its server had lost](suspended-read-counts-a-lost-marker.md)
 - [Old disks brought back a deleted object](six-old-disks-undo-a-delete.md)
 - [Tag updates stopped the repair of an object and hid it from health](tag-updates-hide-incomplete-versions.md)
+- [Racing updates kept the health of a versioned bucket at `degraded`](racing-updates-degrade-the-health.md)
 - [A paused read asked its former holders one at a time](paused-read-asks-former-holders-in-turn.md)
 - [A third failed server refused a long PUT](third-failure-refuses-long-put.md)
 - [Three lost disks destroyed a write](three-lost-disks-destroy-a-write.md)
@@ -155,6 +156,7 @@ Older files use [older terms](../README.md).
 
 - [An old copy of one of a server's two directories went unnoticed](old-copy-of-one-directory.md)
 - [Large uploads filled the flash, and tile PUTs were refused](large-uploads-fill-the-flash.md)
+- [Overwritten tiles filled the flash, and PUTs were refused](retired-records-fill-the-flash.md)
 - [A scrub marked a rebuilt fragment as damaged](scrub-marks-a-rebuilt-fragment.md)
 - [One flipped bit in the manifest of the index freed live segments](corrupt-manifest-frees-segments.md)
 - [Any damage erased a server's partition views](damage-erases-partition-views.md)
@@ -287,6 +289,7 @@ Older files use [older terms](../README.md).
 ## Upgrades
 
 - [During an upgrade from version 1, a new policy closed a bucket, and a replaced server never returned](mixed-versions-lose-policy-and-server.md)
+- [During an upgrade from version 3, a new policy action closed a bucket](new-policy-action-closes-a-bucket.md)
 - [New elements in a released format](new-elements-in-a-released-format.md)
 - [A server of an old release became active after the upgrade](old-server-returns-after-an-upgrade.md)
 - [At cluster version 1, a probe confirmed a catalog that lacked a revocation](probe-ignores-version-1-revocations.md)
@@ -353,4 +356,8 @@ Older files use [older terms](../README.md).
 - [The audit counted polls of the catalog's log as requests of a read](request-meter-counts-log-reads.md)
 - [A retired fragment failed a test of `accept-loss`](retired-fragment-fails-a-loss-test.md)
 - [The simulator overwrote the record of a running completion](simulator-overwrites-upload-record.md)
-- [A tag update of a replaced version sorts below a failed one (open)](displaced-tag-reservation.md)
+- [A tag update of a replaced version sorts below a failed one](displaced-tag-reservation.md)
+- [A failed tag update outranked a later one at the other key of its version](failed-tags-cross-head-and-entry.md)
+- [A version that a history interval had dropped stayed with old tags](dropped-version-keeps-old-tags.md)
+- [A suspension under load left several null versions of a key](suspension-leaves-null-versions.md)
+- [A history interval dropped the null version of a suspension](interval-drops-a-null-version.md)

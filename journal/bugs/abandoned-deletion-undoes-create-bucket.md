@@ -1,6 +1,6 @@
 # An abandoned DeleteBucket undid a later CreateBucket
 
-**Found by** a tester, on real processes.
+**Found by** a tester (a model), on real processes.
 
 **How it showed.** A proxy paused after the last probe of a DeleteBucket. Its client left, and the FIN was lost. CreateBucket then returned 200 through another proxy.
 When the first proxy continued, it deleted the empty bucket, and a PUT got `NoSuchBucket`: 6 of 6 times, and 0 of 3 with the fix.

@@ -1,6 +1,6 @@
 # A change of a contended bucket exhausted its probes
 
-**Found by** a tester, on real processes. It was a regression of the [probes of bucket changes](recent-proof-hides-a-departure.md).
+**Found by** a tester (a model), on real processes. It was a regression of the [probes of bucket changes](recent-proof-hides-a-departure.md).
 
 **How it showed.** Without a fault, a distant client's DeleteBucketPolicy got 503 while a local client set the tags of that bucket every 100 ms. The message blamed unavailable servers.
 

@@ -15,3 +15,14 @@ with a probability of 2e-8 if Swift selects replicas at random, as it does by de
 
 Sampling several HEADs was rejected: it multiplies the requests for every key.
 The listing has no time for the target of a symbolic link, so [only links are sampled](copy-reverts-swift-link-metadata-and-content-type.md).
+
+**The resulting rules.** `ecstore copy` protects itself against replicas that are still behind:
+
+- It lists several replicas of the container and takes the names from all of them. It ignores a replica that was created after the
+  fullest one, as a replica on a replaced disk is.
+- It accepts no replica of an object that is older than the object's entry in the listing. The key fails while replicas of that entry
+  have the same time but different content types.
+- The listing does not describe the target of a symbolic link. Each request for a link, or for an object of a container with
+  `X-Versions-Enabled`, therefore costs 16 more HEAD requests.
+- It verifies each segment of a large object against its MD5, and reads the whole segment even if the manifest uses only a range.
+  The key fails if the manifest does not describe the bytes, as when a nested manifest was replaced or a segment is a dynamic large object.

@@ -7,7 +7,7 @@
 **Cause.** Every attempt commits the version of the claim, so that it cannot undo a change that followed an earlier one. That version sorts below the failed change, and only conditional versions were fences.
 The same held for a retry that found the object already published, conditional or not, and for one that found the upload's record deleted.
 
-**Fix.** Every such retry [makes the current version a fence](../../docs/design/conditional-writes.md#repeated-completions) before it succeeds, through the proposer of conditional changes. It needs cluster version 3, and no new encoding.
+**Fix.** Every such retry [makes the current version a fence](../multipart-records.md#repeated-completions) before it succeeds, through the proposer of conditional changes. It needs cluster version 3, and no new encoding.
 
 | Alternative, by reasoning | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # The handoffs of a first piece lasted for the whole upload
 
-**Found by** a tester of the [four tolerated losses](three-lost-disks-destroy-a-write.md).
+**Found by** a tester (a model) of the [four tolerated losses](three-lost-disks-destroy-a-write.md).
 
 **How it showed.** Four servers lagged during the first second of a PUT that needed 47% of each disk, and it got 507. On healthy servers at 100 Mbit/s, a PUT of 100 MiB wrote 3.53 bytes per byte and took 29 s.
 

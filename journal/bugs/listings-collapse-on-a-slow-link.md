@@ -1,6 +1,6 @@
 # Concurrent listings collapsed on a slow link
 
-**Found by** a tester.
+**Found by** a tester (a model).
 
 **How it showed.** 16 clients listed 1,000 keys with 1 KiB of metadata each through a proxy at 100 Mbit/s. In 30 s, 4 listings succeeded and 96 got `ServiceUnavailable`. One client alone completed 23.
 

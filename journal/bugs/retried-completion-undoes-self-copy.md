@@ -1,6 +1,6 @@
 # A failed retry of a Complete undid a later self-copy
 
-**Found by** a tester, on real processes.
+**Found by** a tester (a model), on real processes.
 
 **How it showed.** The servers' clocks were 30 s ahead. A late retry of a Complete failed with its marker on 4 servers, which were then paused. After the clocks were corrected,
 another retry and a self-copy succeeded. Once the 4 servers resumed, HEAD returned the headers of CreateMultipartUpload again.

@@ -14,7 +14,7 @@ We rejected a spool of the whole body: up to 5 GiB of the proxy's disk per uploa
 
 **Cost.** The client waits while the bytes so far are read and sent again, at most five times per upload. Servers that hang delay it by 5 to 12 s first. Until then the servers hold those bytes twice.
 
-**Three gaps** followed. Testers found the first and suspected the second, and the third was known.
+**Three gaps** followed. Testers (models) found the first and suspected the second, and the third was known.
 
 | Gap | Cause | Fix |
 |---|---|---|

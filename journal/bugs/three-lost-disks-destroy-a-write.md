@@ -1,6 +1,6 @@
 # Three lost disks destroyed a write
 
-**Found by** reasoning on [write-backs](../write-backs.md) and by the [audit](../audit.md), which only documented it. Testers showed it on real processes.
+**Found by** reasoning on [write-backs](../write-backs.md) and by the [audit](../audit.md), which only documented it. Testers (models) showed it on real processes.
 
 **How it showed.** With two servers stopped, 20 PUTs got 200. Three other disks were erased, all servers started, and all 20 objects were lost. If the disks were lost before the commit,
 the PUT failed and its key answered 503 until an overwrite, beside an intact older version.

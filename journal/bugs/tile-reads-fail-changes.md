@@ -11,6 +11,24 @@ Choosing the connection once per operation still failed those that began with th
 
 **Test.** `TestChangeDoesNotWaitBehindTheRepliesOfTileReads`.
 
+## Servers that share a connection
+
+**Found by** a review of the change that chooses the second connection for each server, and confirmed on real processes.
+
+**How it showed.** With 90 servers on 15 storage hosts and no cache, 24 readers of four tiles of 600 kB saturated a proxy's link of 10 Mbit/s. Each row is one run of 20 s with six writers, on a busy machine.
+
+| The second connection is chosen for | Changes | Refused |
+|---|---|---|
+| The whole cluster (ba600c4) | 75 | 0 |
+| Each server | 30 | 17 |
+| Each connection | 69 | 0 |
+
+**Cause.** A server that had none of those tiles was never late, but its replies shared the connection of its host with the fragments of the other servers.
+
+**Fix.** A late fragment also marks its connection. A slow host still moves only the changes for that host.
+
+**Test.** `TestLateFragmentMovesChangesForAllServersOfItsConnection`.
+
 ## The reads themselves
 
 **How it showed.** Of 64 concurrent reads of 500 KiB at 20 Mbit/s, most got `ServiceUnavailable`.

@@ -1,6 +1,6 @@
 # One unreadable key failed every listing that reached it
 
-**Found by** a tester, beside a key that [three lost disks](three-lost-disks-destroy-a-write.md) had blocked.
+**Found by** a tester (a model), beside a key that [three lost disks](three-lost-disks-destroy-a-write.md) had blocked.
 
 **How it showed.** With all servers up, a listing of 200 intact objects got 503 on every retry, and the error did not name the key.
 

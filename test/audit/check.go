@@ -38,7 +38,7 @@ const (
 	RuleContent Rule = "content"
 	// RuleBudget bounds the count that the proxy reports. The servers' counts are tested separately.
 	RuleBudget Rule = "budget"
-	// RuleAvailability permits refusals only in a Window, and for reasonUndecided and reasonUnsettled.
+	// RuleAvailability permits refusals only in a Window, and for reasonUndecided, reasonUnsettled and reasonNoProbeLeft.
 	RuleAvailability Rule = "availability"
 	// RuleStatus requires a status that fits the request, and 503 for every refusal.
 	RuleStatus Rule = "status"
@@ -48,6 +48,10 @@ const (
 	RuleCounter Rule = "counter"
 	// RuleListing requires a page to be sorted and within its range.
 	RuleListing Rule = "listing"
+	// RuleVersion requires each acknowledged version to be readable and listed, with its acknowledged tags, until its deletion and no longer.
+	RuleVersion Rule = "version"
+	// RuleFeed requires the events of a key to be states that it has had, in their order, up to each watermark and in the end.
+	RuleFeed Rule = "feed"
 )
 
 // Violation is a broken promise.
@@ -69,6 +73,10 @@ type Result struct {
 	// ConditionalCounts counts the conditional changes by status, and IncrementCount the successful ones of counters.
 	ConditionalCounts map[int]int
 	IncrementCount    int
+	// KeptVersionCount counts the versions that the last listing of versions had to show.
+	KeptVersionCount int
+	// EventCount counts the events on the paths of all consumers to their last cursors.
+	EventCount int
 }
 
 type checker struct {
@@ -81,6 +89,8 @@ type checker struct {
 	uploads map[Content][]*Request
 	// versionChanges has the writes and deletes of each key.
 	versionChanges map[string][]*Request
+	// keys is set if the bucket has versioning or a feed.
+	keys map[string]*keyVersions
 }
 
 type contentRange struct {
@@ -123,11 +133,22 @@ func Check(history *History) Result {
 			c.report(RuleStatus, r, "the upload was both completed and aborted")
 		}
 		c.MaxBackendRequests = max(c.MaxBackendRequests, r.BackendRequests)
-		if r.BackendRequests > MaxBackendRequests {
+		limit := MaxBackendRequests
+		if r.RequestedID != "" {
+			limit *= 2 // The current version and the history are two keys.
+		}
+		if r.BackendRequests > limit {
 			c.report(RuleBudget, r, "%d backend requests", r.BackendRequests)
 		}
 	}
 	c.checkCounters()
+	if history.IsVersioned || history.HasFeed {
+		c.indexVersions(etags)
+	}
+	if history.IsVersioned {
+		c.checkVersions()
+	}
+	c.checkFeed()
 	c.Violations = append(c.Violations, checkOrder(history, etags, c.uploads)...)
 	return c.Result
 }
@@ -148,8 +169,11 @@ func (c *checker) checkStatus(r *Request) {
 		isValid = r.IfNoneMatch != "" && r.IfNoneMatch == r.ETag || r.IfModifiedSince != Validator{}
 	case http.StatusPreconditionFailed:
 		isValid = r.IfMatch != "" || r.IfUnmodifiedSince != Validator{} || r.hasFailedCondition()
+	case http.StatusMethodNotAllowed:
+		isValid = r.RequestedID != "" && r.IsDeleteMarker && r.Kind != KindDeleteVersion
 	case http.StatusNotFound:
-		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort}, r.Kind) || r.hasFailedCondition() || c.mayHaveEnded(r)
+		isValid = !slices.Contains([]Kind{KindWrite, KindDelete, KindList, KindUploadStep, KindAbort, KindDeleteVersion, KindListVersions, KindFeed, KindCursor}, r.Kind) ||
+			r.hasFailedCondition() || c.mayHaveEnded(r)
 	}
 	if !isValid {
 		c.report(RuleStatus, r, "unexpected status for If-Match=%s If-None-Match=%s range=%v", r.IfMatch, r.IfNoneMatch, r.Range)
@@ -181,7 +205,7 @@ func (c *checker) checkAvailability(r *Request) {
 	for _, window := range c.history.Windows {
 		// Only a proxy that fails itself may leave a request without a status or a first byte.
 		isCovered := window.ProxyIndex == r.ProxyIndex || window.ProxyIndex == AllProxies && (r.Status != StatusIncomplete || r.ETag != "")
-		if isCovered && (!window.IsTolerated || r.mayFailWithOneServer()) && r.Start <= window.End && window.Start <= r.End {
+		if isCovered && (!window.IsTolerated || r.mayFailWithOneServer(c.history.IsVersioned)) && r.Start <= window.End && window.Start <= r.End {
 			c.Refusals[window.Reason] = append(c.Refusals[window.Reason], r)
 			return
 		}
@@ -192,6 +216,10 @@ func (c *checker) checkAvailability(r *Request) {
 	}
 	if c.mayBeUnsettled(r) {
 		c.Refusals[reasonUnsettled] = append(c.Refusals[reasonUnsettled], r)
+		return
+	}
+	if c.mayLackProbes(r) {
+		c.Refusals[reasonNoProbeLeft] = append(c.Refusals[reasonNoProbeLeft], r)
 		return
 	}
 	c.report(RuleAvailability, r, "refusal outside every window")
@@ -217,15 +245,39 @@ func (c *checker) mayBeUndecided(r *Request) bool {
 	return r.isConditionalChange() && successorCount > maxDecisionCount
 }
 
-// mayFailWithOneServer reports whether a tolerated fault during r permits its refusal.
-func (r *Request) mayFailWithOneServer() bool {
+// reasonNoProbeLeft is a known issue of versioned buckets, whose writes need a probe of their client for each version that they try to replace.
+const reasonNoProbeLeft = "overwritten after each probe"
+
+const (
+	noProbeMessage = "could not confirm in time that the client is still connected"
+	maxProbeCount  = 4
+)
+
+// mayLackProbes reports whether maxProbeCount other changes can have replaced the current version of the key during r.
+func (c *checker) mayLackProbes(r *Request) bool {
+	if !c.history.IsVersioned || r.Status != http.StatusServiceUnavailable || !strings.Contains(r.Error, noProbeMessage) {
+		return false
+	}
+	successorCount := 0
+	for index := range c.history.Requests {
+		other := &c.history.Requests[index]
+		if other != r && other.Key == r.Key && other.Start <= r.End && r.Start <= other.End && (other.isSuccess() || other.isRefused()) &&
+			slices.Contains([]Kind{KindWrite, KindDelete, KindRestore, KindDeleteVersion}, other.Kind) {
+			successorCount++
+		}
+	}
+	return successorCount >= maxProbeCount
+}
+
+// mayFailWithOneServer reports whether a tolerated fault during r permits its refusal. With isVersioned, every write is conditional.
+func (r *Request) mayFailWithOneServer(isVersioned bool) bool {
 	hasTimedOutRead := r.End-r.Start >= replyTimeout
 	switch {
 	case r.Status != http.StatusServiceUnavailable:
 		return false
 	case r.Kind == KindWrite && r.Content.Size > maxHandoffSize:
 		return true
-	case (r.Kind == KindWrite || r.Kind == KindDelete) && !r.isConditionalChange():
+	case (r.Kind == KindWrite || r.Kind == KindDelete) && !r.isConditionalChange() && !isVersioned:
 		return false
 	case r.Kind == KindGet, r.Kind == KindHead, r.Kind == KindGetTags:
 		return hasTimedOutRead || r.BackendRequests > MaxBackendRequests-dataFragmentCount
@@ -294,10 +346,11 @@ func (c *checker) checkPage(r *Request) {
 	}
 	previousKey := r.StartAfter
 	for _, entry := range r.Entries {
-		if entry.Key <= previousKey || !strings.HasPrefix(entry.Key, r.Key) {
+		if entry.Key < previousKey || entry.Key == previousKey && r.Kind == KindList || !strings.HasPrefix(entry.Key, r.Key) {
 			c.report(RuleListing, r, "key %q follows %q", entry.Key, previousKey)
 		}
-		if content, isKnown := c.contents[entry.ETag]; !isKnown || content.Size != entry.Size {
+		isDeleteMarker := r.Kind == KindListVersions && entry.ETag == ""
+		if content, isKnown := c.contents[entry.ETag]; !isDeleteMarker && (!isKnown || content.Size != entry.Size) {
 			c.report(RuleContent, r, "no write matches the entry %v", entry)
 		}
 		previousKey = entry.Key

@@ -401,6 +401,7 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 			}
 		})
 	}
+	c.runRecordCases(t)
 }
 
 func TestCheckOrdersConcurrentRequests(t *testing.T) {
@@ -454,4 +455,16 @@ func TestCheckPermitsAnUndecidedChangeOnlyInARace(t *testing.T) {
 	require.False(t, isPermitted(rival, unconditional))
 	refused.Error = "too few servers are available"
 	require.False(t, isPermitted(rival, unconditional))
+}
+
+func TestCheckPermitsALackOfProbesOnlyAfterFourOverwrites(t *testing.T) {
+	isPermitted := func(isVersioned bool, overwriteCount int, message string) bool {
+		requests := slices.Repeat([]Request{{Kind: KindDelete, Key: "k", End: 1, Status: 200}}, overwriteCount+1)
+		requests[0].Status, requests[0].Error = 503, message
+		return len(Check(&History{Settings: Settings{IsVersioned: isVersioned}, Requests: requests}).Refusals[reasonNoProbeLeft]) > 0
+	}
+	require.True(t, isPermitted(true, maxProbeCount, noProbeMessage))
+	require.False(t, isPermitted(true, maxProbeCount-1, noProbeMessage))
+	require.False(t, isPermitted(false, maxProbeCount, noProbeMessage))
+	require.False(t, isPermitted(true, maxProbeCount, "too few servers are available"))
 }

@@ -44,6 +44,11 @@ func getResponse(metadata middleware.Metadata) *http.Response {
 	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Response
 }
 
+// hasEarlyStatus applies to a copy or a completion, whose response otherwise has a length.
+func hasEarlyStatus(metadata middleware.Metadata) bool {
+	return getResponse(metadata).ContentLength < 0
+}
+
 // execute times call, and sets the status of a request that failed.
 func (c *Client) execute(request *Request, call func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
@@ -81,6 +86,7 @@ func (r *Request) parseReadHeaders(header http.Header) {
 	r.ETag, r.Header = header.Get("ETag"), header.Get("X-Amz-Meta-"+valueName)
 	r.Tag = strings.TrimPrefix(header.Get("X-Ecstore-Tagging"), valueName+"=")
 	r.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
+	r.VersionID, r.IsDeleteMarker = header.Get("X-Amz-Version-Id"), header.Get("X-Amz-Delete-Marker") == "true"
 	r.BackendRequests, _ = strconv.Atoi(header.Get("X-Ecstore-Backend-Requests"))
 }
 
@@ -112,7 +118,7 @@ func (c *Client) recordPut(r *Request) *Request {
 			IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch),
 		})
 		if err == nil {
-			r.ETag = aws.ToString(output.ETag)
+			r.ETag, r.VersionID = aws.ToString(output.ETag), aws.ToString(output.VersionId)
 		}
 		return err
 	})
@@ -169,7 +175,8 @@ func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
 	return c.record(r, func(ctx context.Context) error {
 		output, err := c.S3.CopyObject(ctx, input)
 		if err == nil {
-			r.ETag = aws.ToString(output.CopyObjectResult.ETag)
+			r.ETag, r.VersionID = aws.ToString(output.CopyObjectResult.ETag), aws.ToString(output.VersionId)
+			r.HasEarlyStatus = hasEarlyStatus(output.ResultMetadata)
 			r.LastModified = aws.ToTime(output.CopyObjectResult.LastModified).Truncate(time.Second)
 		}
 		return err
@@ -177,11 +184,17 @@ func (c *Client) recordCopy(r *Request, input *s3.CopyObjectInput) *Request {
 }
 
 // UpdateTag sets a new tag value.
-func (c *Client) UpdateTag(key string) *Request {
-	r := &Request{Kind: KindTag, Key: key, Value: generateValue()}
+func (c *Client) UpdateTag(key string) *Request { return c.UpdateVersionTag(key, "") }
+
+// UpdateVersionTag is UpdateTag for the version with versionID, or for the current one if that is empty.
+func (c *Client) UpdateVersionTag(key, versionID string) *Request {
+	r := &Request{Kind: KindTag, Key: key, Value: generateValue(), RequestedID: versionID}
 	return c.record(r, func(ctx context.Context) error {
 		tagging := &types.Tagging{TagSet: []types.Tag{{Key: aws.String(valueName), Value: &r.Value}}}
-		_, err := c.S3.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &c.Bucket, Key: &key, Tagging: tagging})
+		output, err := c.S3.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: &c.Bucket, Key: &key, Tagging: tagging, VersionId: formatOptional(versionID)})
+		if err == nil {
+			r.VersionID = aws.ToString(output.VersionId)
+		}
 		return err
 	})
 }
@@ -191,8 +204,15 @@ func (c *Client) DeleteObject(key string) *Request { return c.DeleteObjectIf(key
 
 // DeleteObjectIf deletes key if its ETag is ifMatch or that is empty.
 func (c *Client) DeleteObjectIf(key, ifMatch string) *Request {
-	return c.record(&Request{Kind: KindDelete, Key: key, IfMatch: ifMatch}, func(ctx context.Context) error {
-		_, err := c.S3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(ifMatch)})
+	return c.recordDelete(&Request{Kind: KindDelete, Key: key, IfMatch: ifMatch})
+}
+
+func (c *Client) recordDelete(r *Request) *Request {
+	return c.record(r, func(ctx context.Context) error {
+		output, err := c.S3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.Bucket, Key: &r.Key, IfMatch: formatOptional(r.IfMatch), VersionId: formatOptional(r.RequestedID)})
+		if err == nil {
+			r.VersionID = aws.ToString(output.VersionId)
+		}
 		return err
 	})
 }
@@ -210,7 +230,13 @@ func (c *Client) DeleteObjects(keys ...string) {
 	for _, key := range keys {
 		r := call
 		r.Key = key
-		if r.isSuccess() && !slices.ContainsFunc(output.Deleted, func(d types.DeletedObject) bool { return *d.Key == key }) {
+		if !r.isSuccess() {
+			c.Recorder.addRequest(r)
+			continue
+		}
+		if index := slices.IndexFunc(output.Deleted, func(d types.DeletedObject) bool { return *d.Key == key }); index >= 0 {
+			r.VersionID = aws.ToString(output.Deleted[index].DeleteMarkerVersionId)
+		} else {
 			r.Status, r.Error = http.StatusInternalServerError, "the key is neither deleted nor refused with a retryable code"
 			for _, failure := range output.Errors {
 				if *failure.Key == key && (*failure.Code == "ServiceUnavailable" || *failure.Code == "SlowDown") {
@@ -224,6 +250,7 @@ func (c *Client) DeleteObjects(keys ...string) {
 
 // GetOptions modifies GetObject.
 type GetOptions struct {
+	VersionID                          string
 	Range                              Range
 	IfMatch, IfNoneMatch               string
 	IfModifiedSince, IfUnmodifiedSince Validator
@@ -247,8 +274,8 @@ func (v Validator) getDate() *time.Time {
 
 // GetObject reads key.
 func (c *Client) GetObject(key string, options GetOptions) *Request {
-	r := &Request{Kind: KindGet, Key: key, Range: options.Range, IfMatch: options.IfMatch, IfNoneMatch: options.IfNoneMatch}
-	input := &s3.GetObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch)}
+	r := &Request{Kind: KindGet, Key: key, Range: options.Range, IfMatch: options.IfMatch, IfNoneMatch: options.IfNoneMatch, RequestedID: options.VersionID}
+	input := &s3.GetObjectInput{Bucket: &c.Bucket, Key: &key, IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch), VersionId: formatOptional(r.RequestedID)}
 	r.IfModifiedSince, r.IfUnmodifiedSince = options.IfModifiedSince, options.IfUnmodifiedSince
 	input.IfModifiedSince, input.IfUnmodifiedSince = r.IfModifiedSince.getDate(), r.IfUnmodifiedSince.getDate()
 	if r.Range != (Range{}) {
@@ -293,11 +320,15 @@ func (c *Client) HeadObject(key string) *Request {
 }
 
 // GetTags reads the tag of key.
-func (c *Client) GetTags(key string) *Request {
-	r := &Request{Kind: KindGetTags, Key: key}
+func (c *Client) GetTags(key string) *Request { return c.GetVersionTags(key, "") }
+
+// GetVersionTags is GetTags for the version with versionID, or for the current one if that is empty.
+func (c *Client) GetVersionTags(key, versionID string) *Request {
+	r := &Request{Kind: KindGetTags, Key: key, RequestedID: versionID}
 	return c.record(r, func(ctx context.Context) error {
-		output, err := c.S3.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &c.Bucket, Key: &key})
+		output, err := c.S3.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &c.Bucket, Key: &key, VersionId: formatOptional(versionID)})
 		if err == nil {
+			r.VersionID = aws.ToString(output.VersionId)
 			for _, tag := range output.TagSet {
 				r.Tag += aws.ToString(tag.Value)
 			}
@@ -316,7 +347,7 @@ func (c *Client) ListObjects(prefix string, pageSize int32) {
 			if err == nil {
 				r.IsTruncated, input.ContinuationToken = aws.ToBool(output.IsTruncated), output.NextContinuationToken
 				for _, object := range output.Contents {
-					r.Entries = append(r.Entries, Entry{aws.ToString(object.Key), aws.ToString(object.ETag), aws.ToInt64(object.Size)})
+					r.Entries = append(r.Entries, Entry{Key: aws.ToString(object.Key), ETag: aws.ToString(object.ETag), Size: aws.ToInt64(object.Size)})
 				}
 			}
 			return err

@@ -33,6 +33,7 @@ var (
 	runsAllScenarios = flag.Bool("all-scenarios", false, "run every fault scenario")
 	isLongRun        = flag.Bool("long", false, "run every fault scenario, at four times the load")
 	outputDirectory  = flag.String("output-directory", "", "directory for the history and the logs of each failed test")
+	historyPath      = flag.String("history", "", "history.json of a failed test, which TestSavedHistory checks again")
 )
 
 const (
@@ -186,7 +187,7 @@ func invertBytes(path string, random *rand.Rand) error {
 }
 
 // waitUntilRepaired returns once every server has voted in all partitions, with an empty backlog, in
-// several consecutive polls.
+// several consecutive polls. In a versioned bucket, racing updates keep adding complete objects to the backlogs, so the health decides.
 func (c *cluster) waitUntilRepaired() {
 	c.repairWaitStart.Store(new(time.Now()))
 	defer c.repairWaitStart.Store(nil)
@@ -197,11 +198,14 @@ func (c *cluster) waitUntilRepaired() {
 		for _, name := range c.servers {
 			status, err := admin.GetStorageStatus(c.t.Context(), c.GetAdminAddress(name))
 			require.NoError(t, err)
-			require.True(t, status.Partitions == status.VoterPartitions && status.UnsettledKeys == 0, "%s: %+v", name, status)
+			require.True(t, status.Partitions == status.VoterPartitions && (status.UnsettledKeys == 0 || c.Settings.IsVersioned), "%s: %+v", name, status)
 		}
 		pollCount = previousCount + 1
 		require.Greater(t, pollCount, 6)
 	}, waitTimeout, 200*time.Millisecond)
+	if c.Settings.IsVersioned {
+		c.waitUntil("no partition is degraded", func() bool { return c.getStatus().DegradedPartitions == 0 })
+	}
 	c.logEvent("repaired")
 }
 
@@ -210,6 +214,9 @@ func (c *cluster) readAllKeys(client *Client) {
 	client.ListObjects("", 1000)
 	for _, key := range c.listRequestedKeys() {
 		client.GetObject(key, GetOptions{})
+	}
+	if c.Settings.IsVersioned {
+		c.readAllVersions(client)
 	}
 }
 
@@ -237,12 +244,35 @@ func (c *cluster) checkUsage() {
 
 func (c *cluster) listRequestedKeys() (keys []string) {
 	for _, r := range c.GetHistory().Requests {
-		if r.Kind != KindList {
+		if r.Kind != KindList && r.Kind != KindListVersions && r.Key != "" {
 			keys = append(keys, r.Key)
 		}
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
+}
+
+// reportViolations prints the first violations of each rule, so that refusals cannot hide a wrong answer.
+func reportViolations(t *testing.T, violations []Violation) {
+	counts := map[Rule]int{}
+	for _, violation := range violations {
+		counts[violation.Rule]++
+		if counts[violation.Rule] <= 10 {
+			t.Errorf("%s: %s", violation.Rule, violation.Message)
+		}
+	}
+	assert.Empty(t, counts, "violations by rule")
+}
+
+func TestSavedHistory(t *testing.T) {
+	if *historyPath == "" {
+		t.Skip("requires -history")
+	}
+	encoded, err := os.ReadFile(*historyPath)
+	require.NoError(t, err)
+	var history History
+	require.NoError(t, json.Unmarshal(encoded, &history))
+	reportViolations(t, Check(&history).Violations)
 }
 
 // checkHistory fails the test for every violation.
@@ -256,11 +286,9 @@ func (c *cluster) checkHistory() Result {
 	for _, r := range slices.Concat(result.Refusals[reasonInFlight], result.Refusals[reasonEpoch], result.Refusals[reasonHealed]) {
 		c.t.Logf("RESULT permitted refusal: %v", r)
 	}
-	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d conditional_statuses=%v increments=%d max_reported_backend_requests=%d permitted_refusals=%v",
-		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.ConditionalCounts, result.IncrementCount, result.MaxBackendRequests, refusalCounts)
-	for _, violation := range result.Violations[:min(len(result.Violations), 20)] {
-		c.t.Errorf("%s: %s", violation.Rule, violation.Message)
-	}
+	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d conditional_statuses=%v increments=%d kept_versions=%d events=%d max_reported_backend_requests=%d permitted_refusals=%v",
+		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.ConditionalCounts, result.IncrementCount, result.KeptVersionCount, result.EventCount, result.MaxBackendRequests, refusalCounts)
+	reportViolations(c.t, result.Violations)
 	if c.t.Failed() && *outputDirectory != "" {
 		directory, err := os.MkdirTemp(*outputDirectory, strings.ReplaceAll(c.t.Name(), "/", "-"))
 		require.NoError(c.t, err)

@@ -56,7 +56,7 @@ func (c *checker) checkCounters() {
 		slices.Sort(acknowledgedAt)
 		slices.Sort(attemptedAt)
 		for index := range c.history.Requests {
-			if r := &c.history.Requests[index]; r.Key == key && r.Kind == KindGet && (r.isSuccess() || r.Status == http.StatusNotFound) {
+			if r := &c.history.Requests[index]; r.Key == key && r.Kind == KindGet && r.RequestedID == "" && (r.isSuccess() || r.Status == http.StatusNotFound) {
 				minimum, _ := slices.BinarySearch(acknowledgedAt, r.Start)
 				maximum, _ := slices.BinarySearch(attemptedAt, r.End+1)
 				if count := parseCount(r.Header); count < minimum || count > maximum {

@@ -31,6 +31,14 @@ const (
 	// KindMetadata is a self-copy that sets the tag and the header, and KindChecksum one that sets neither.
 	KindMetadata Kind = "metadata"
 	KindChecksum Kind = "checksum"
+	// KindRestore copies the version RequestedID to its own key.
+	KindRestore       Kind = "restore"
+	KindDeleteVersion Kind = "delete-version"
+	// KindListVersions is a whole listing from its first page to its last, or one page that has failed.
+	KindListVersions Kind = "list-versions"
+	// KindFeed reads a page of the change feed, and KindCursor stores or loads a cursor. Their Value names the consumer.
+	KindFeed   Kind = "feed"
+	KindCursor Kind = "cursor"
 )
 
 // StatusIncomplete is the Status of a request whose response did not arrive, or ended early.
@@ -41,7 +49,7 @@ const StatusIncomplete = 0
 type Request struct {
 	Kind       Kind
 	ProxyIndex int
-	// Key is the prefix for KindList.
+	// Key is the prefix for KindList and KindListVersions.
 	Key        string
 	Start, End time.Duration
 
@@ -54,6 +62,9 @@ type Request struct {
 	Range                              Range     `json:",omitzero"`
 	StartAfter                         string    `json:",omitempty"`
 	IfModifiedSince, IfUnmodifiedSince Validator `json:",omitzero"`
+	// RequestedID is the version ID that the request names, and SourceETag the ETag of that version in a KindRestore.
+	RequestedID, SourceETag string `json:",omitempty"`
+	Cursor                  string `json:",omitempty"`
 
 	Status            int
 	Error             string    `json:",omitempty"`
@@ -67,6 +78,14 @@ type Request struct {
 	BackendRequests int     `json:",omitempty"`
 	Entries         []Entry `json:",omitempty"`
 	IsTruncated     bool    `json:",omitempty"`
+	// HasEarlyStatus says that a copy or a completion has sent its headers before its result was known.
+	HasEarlyStatus bool `json:",omitempty"`
+	// VersionID is that of the response. IsDeleteMarker says that a read has found a delete marker with that ID.
+	VersionID      string    `json:",omitempty"`
+	IsDeleteMarker bool      `json:",omitempty"`
+	Events         []Event   `json:",omitempty"`
+	NextCursor     string    `json:",omitempty"`
+	Watermark      time.Time `json:",omitzero"`
 }
 
 // Condition is the precondition of a change: an ETag in IfMatch, "*" in IfNoneMatch, or neither.
@@ -82,6 +101,10 @@ func (r *Request) getCondition() Condition {
 
 func (r *Request) isConditionalChange() bool {
 	return (r.Kind == KindWrite || r.Kind == KindDelete) && r.IfMatch+r.IfNoneMatch != ""
+}
+
+func (r *Request) isChangeByID() bool {
+	return r.RequestedID != "" && (r.Kind == KindTag || r.Kind == KindRestore || r.Kind == KindDeleteVersion)
 }
 
 // hasFailedCondition reports whether the answer to a conditional change promises that it had no effect.
@@ -102,10 +125,21 @@ func (r *Request) GetValidator() Validator { return Validator{r.LastModified, r.
 // Range is a range of bytes. The zero value in a request selects the whole object.
 type Range struct{ Offset, Length int64 }
 
-// Entry is one key of a listing.
+// Entry is one key or version of a listing. A delete marker has no ETag.
 type Entry struct {
 	Key, ETag string
 	Size      int64
+	VersionID string `json:",omitempty"`
+	IsLatest  bool   `json:",omitempty"`
+}
+
+// Event is one event of the change feed. Its ETag has quotes, and is empty for a removal.
+type Event struct {
+	Key       string `json:"key"`
+	Type      string `json:"type"`
+	ETag      string `json:"etag,omitempty"`
+	VersionID string `json:"version_id,omitempty"`
+	Sequencer string `json:"sequencer"`
 }
 
 func (r *Request) isSuccess() bool { return r.Status >= 200 && r.Status < 300 }
@@ -115,9 +149,17 @@ func (r *Request) isSuccessfulAbort() bool { return r.Kind == KindAbort && r.isS
 // isRefused reports whether the outcome is unknown to the client.
 func (r *Request) isRefused() bool { return r.Status == StatusIncomplete || r.Status >= 500 }
 
+// getOrderEnd returns the time after which no change can start that is ordered before the change r.
+func (r *Request) getOrderEnd() time.Duration {
+	if r.Status == StatusIncomplete {
+		return r.End + failedChangeWindow
+	}
+	return r.End
+}
+
 func (r *Request) String() string {
-	return fmt.Sprintf("%s %s proxy=%d start=%v end=%v value=%q status=%d etag=%s tag=%q header=%q if_match=%s if_none_match=%s %s",
-		r.Kind, r.Key, r.ProxyIndex, r.Start, r.End, r.Value, r.Status, r.ETag, r.Tag, r.Header, r.IfMatch, r.IfNoneMatch, r.Error)
+	return fmt.Sprintf("%s %s proxy=%d start=%v end=%v value=%q status=%d etag=%s tag=%q header=%q if_match=%s if_none_match=%s requested_id=%s version_id=%s %s",
+		r.Kind, r.Key, r.ProxyIndex, r.Start, r.End, r.Value, r.Status, r.ETag, r.Tag, r.Header, r.IfMatch, r.IfNoneMatch, r.RequestedID, r.VersionID, r.Error)
 }
 
 // AllProxies is the ProxyIndex of a Window that applies to every proxy.
@@ -133,17 +175,30 @@ type Window struct {
 	IsTolerated bool
 }
 
+// Settings describes the bucket of a run.
+type Settings struct {
+	IsVersioned, HasFeed bool
+	HistoryInterval      time.Duration
+}
+
 // History is the record of one run. Its times are readings of the recording process's monotonic clock.
 type History struct {
-	Requests []Request
-	Windows  []Window
+	Settings
+	// Started is the wall time at which that clock read 0.
+	Started time.Time
+	// HasClockSkew says that some processes have had wrong wall clocks, so watermarks and history intervals are no times of the History.
+	HasClockSkew bool
+	Requests     []Request
+	Windows      []Window
 }
 
 // Recorder collects a History. It is safe for concurrent use.
 type Recorder struct {
-	started time.Time
-	mutex   sync.Mutex
-	history History
+	// Settings must not change while requests are running.
+	Settings Settings
+	started  time.Time
+	mutex    sync.Mutex
+	history  History
 }
 
 // NewRecorder returns a Recorder whose clock starts at 0.
@@ -156,6 +211,13 @@ func (r *Recorder) addRequest(request Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.Requests = append(r.history.Requests, request)
+}
+
+// RecordClockSkew sets History.HasClockSkew.
+func (r *Recorder) RecordClockSkew() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.HasClockSkew = true
 }
 
 // PermitRefusals records the duration of action as a Window.
@@ -183,5 +245,5 @@ func (r *Recorder) recordWindow(window Window, action func()) {
 func (r *Recorder) GetHistory() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &History{slices.Clone(r.history.Requests), slices.Clone(r.history.Windows)}
+	return &History{r.Settings, r.started, r.history.HasClockSkew, slices.Clone(r.history.Requests), slices.Clone(r.history.Windows)}
 }

@@ -31,9 +31,14 @@ type load struct {
 	coldKeyCount atomic.Int64
 	// validators has recent responses for each dated key.
 	validators [datedKeyCount][4]atomic.Pointer[Request]
+	// recentVersions has versions that listings have shown. Many have been deleted since.
+	recentVersions [32]atomic.Pointer[Entry]
+	consumers      []*Consumer
 }
 
 func (l *load) pickClient() *Client { return l.clients[rand.N(len(l.clients))] }
+
+func (l *load) getSettings() Settings { return l.clients[0].Recorder.Settings }
 
 func pickKey(prefix string, count int) string { return fmt.Sprint(prefix, rand.N(count)) }
 
@@ -86,6 +91,12 @@ func (l *load) start(interval time.Duration) (stop func()) {
 	workers.startWorkers(4, 2*interval, func() { IncrementCounter(l.pickClient, pickKey(counterPrefix, counterKeyCount)) })
 	workers.startWorkers(2, 2*interval, l.toggleLock)
 	workers.startWorkers(1, 4*interval, l.toggleRareKey)
+	if l.getSettings().IsVersioned {
+		workers.startWorkers(6, 2*interval, l.useVersionedKey)
+	}
+	for _, consumer := range l.consumers {
+		workers.startWorkers(1, 2*interval, func() { l.followFeed(consumer) })
+	}
 	return workers.stopWorkers
 }
 
@@ -142,7 +153,12 @@ func (l *load) toggleRareKey() {
 	changes.Wait()
 }
 
+// updateMetadata sends no self-copy in a versioned bucket, where that writes a second version with the same ETag.
 func (l *load) updateMetadata(key string) {
+	if l.getSettings().IsVersioned {
+		l.pickClient().UpdateTag(key)
+		return
+	}
 	switch client := l.pickClient(); rand.N(12) {
 	case 0, 1, 2, 3:
 		client.UpdateHeader(key)
@@ -261,7 +277,9 @@ func (l *load) changeDatedKey() {
 			case 0:
 				client.DeleteObject(key)
 			case 1, 2:
-				l.saveValidator(index, client.UpdateHeader(key))
+				if !l.getSettings().IsVersioned {
+					l.saveValidator(index, client.UpdateHeader(key))
+				}
 			case 3:
 				client.PutObjectIf(key, pickSmallSize(), l.readCondition(key))
 			default:

@@ -33,6 +33,8 @@ type step struct {
 	etag, value string
 	hasValue    bool
 	request     *Request
+	// readCount is the number of reads that must follow this write before the key changes, or 0 if that is unknown.
+	readCount int
 }
 
 // anonymousETag stands for the version of an actionOfferWrite.
@@ -44,6 +46,8 @@ const anonymousETag = "anonymous"
 type keyState struct {
 	etag, value                   string
 	offeredWrites, offeredDeletes int
+	// pendingReadCount is what remains of the readCount of etag. It only ends a search early that has replaced a version before its last read.
+	pendingReadCount int
 	// hasOfferedSuccessor and hasOfferedRemoval stand for the offered changes whose If-Match is etag.
 	hasOfferedSuccessor, hasOfferedRemoval bool
 	// offerExpiry is the latest expiry of an offered change. versionStart is the latest start of a write
@@ -58,7 +62,7 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 	}
 	switch next.action {
 	case actionWrite, actionDelete:
-		if expiry < s.versionStart {
+		if expiry < s.versionStart || s.pendingReadCount > 0 {
 			return s, false
 		}
 		if next.request.isConditionalChange() {
@@ -70,6 +74,7 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 			}
 		}
 		s = s.replaceVersion(next.etag, next.value)
+		s.pendingReadCount = next.readCount
 		s.versionStart, s.changeStart = max(s.versionStart, start), max(s.changeStart, start)
 		if s.offerExpiry < start {
 			s.offeredWrites, s.offeredDeletes = 0, 0
@@ -104,6 +109,9 @@ func (s keyState) applyStep(next step) (keyState, bool) {
 				return s, false
 			}
 			s.changeStart = max(s.changeStart, start)
+		}
+		if next.action == actionRead && next.etag != "" && s.pendingReadCount > 0 {
+			s.pendingReadCount--
 		}
 		if next.hasValue {
 			s.value = next.value

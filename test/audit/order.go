@@ -34,23 +34,55 @@ type observation struct{ key, value string }
 // meaning that it has in checker.
 func checkOrder(history *History, etags map[Content]string, uploads map[Content][]*Request) (violations []Violation) {
 	keys, observers := indexResponses(history)
+	// A change by version ID can make an older version current, which keyModel forbids. RuleVersion checks those keys.
+	changedByID := map[string]bool{}
+	for index := range history.Requests {
+		if r := &history.Requests[index]; r.isChangeByID() {
+			changedByID[r.Key] = true
+		}
+	}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return changedByID[key] })
 	for _, register := range []Kind{KindTag, KindHeader} {
 		p := &projection{register, etags, keys, observers, map[string][]porcupine.Operation{}}
 		for index := range history.Requests {
 			p.addRequest(&history.Requests[index])
 		}
 		for _, requests := range uploads {
-			p.addUpload(requests)
+			if write := mergeCompletions(requests); write != nil {
+				p.addWrite(write)
+			}
 		}
 		for _, key := range keys {
 			operations := p.operations[key]
-			if result := porcupine.CheckOperationsTimeout(keyModel, operations, searchTimeout); result != porcupine.Ok {
+			if result := porcupine.CheckOperationsTimeout(keyModel, addReadCounts(operations), searchTimeout); result != porcupine.Ok {
 				message := fmt.Sprintf("%s: data with %s of key %q, at %v", result, register, key, findFirstIllegalRequest(operations))
 				violations = append(violations, Violation{RuleOrder, message})
 			}
 		}
 	}
 	return violations
+}
+
+// addReadCounts returns a copy of operations with step.readCount. The writes of a hot versioned key wait for each other, and
+// the search would otherwise try each subset of them.
+func addReadCounts(operations []porcupine.Operation) []porcupine.Operation {
+	readCounts, writeCounts := map[string]int{}, map[string]int{}
+	for _, operation := range operations {
+		switch next := operation.Input.(step); next.action {
+		case actionRead:
+			readCounts[next.etag]++
+		case actionWrite:
+			writeCounts[next.etag]++
+		}
+	}
+	operations = slices.Clone(operations)
+	for index, operation := range operations {
+		if next := operation.Input.(step); next.action == actionWrite && writeCounts[next.etag] == 1 {
+			next.readCount = readCounts[next.etag]
+			operations[index].Input = next
+		}
+	}
+	return operations
 }
 
 func indexResponses(history *History) ([]string, map[observation]*Request) {
@@ -84,7 +116,8 @@ func (p *projection) addStep(key string, r *Request, end time.Duration, next ste
 func (p *projection) addRequest(r *Request) {
 	switch {
 	case r.Kind == KindUploadStep, r.Content.IsMultipart && !r.hasFailedCondition():
-	case r.Status == http.StatusNotFound:
+	case r.RequestedID != "", r.Kind == KindListVersions, r.Kind == KindFeed, r.Kind == KindCursor:
+	case r.Status == http.StatusNotFound, r.Status == http.StatusPreconditionFailed && r.Kind == KindDelete && r.IsDeleteMarker:
 		p.addStep(cmp.Or(r.SourceKey, r.Key), r, r.End, step{action: actionReadAbsent})
 	case r.Status == http.StatusPreconditionFailed:
 		// A date may fail for its own version too, so it only shows that the key exists, as If-None-Match does.
@@ -115,15 +148,15 @@ func (p *projection) addWrite(r *Request) {
 	p.addChange(r, step{action: actionWrite, etag: p.etags[r.Content], value: r.Value})
 }
 
-// addUpload makes all attempts to complete an upload one write, from the first start to the first
-// success. An upload whose abort succeeded has none, and neither has one whose condition always failed.
-func (p *projection) addUpload(requests []*Request) {
+// mergeCompletions makes all attempts to complete an upload one write, from the first start to the first
+// success. It returns nil for an upload whose abort succeeded, and for one whose condition always failed.
+func mergeCompletions(requests []*Request) *Request {
 	if slices.ContainsFunc(requests, (*Request).isSuccessfulAbort) {
-		return
+		return nil
 	}
 	attempts := slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Kind != KindWrite || r.hasFailedCondition() })
 	if len(attempts) == 0 {
-		return
+		return nil
 	}
 	slices.SortFunc(attempts, func(a, b *Request) int { return cmp.Compare(a.End, b.End) })
 	write := *attempts[len(attempts)-1]
@@ -134,7 +167,7 @@ func (p *projection) addUpload(requests []*Request) {
 	for _, attempt := range attempts {
 		write.Start = min(write.Start, attempt.Start)
 	}
-	p.addWrite(&write)
+	return &write
 }
 
 // addChange ends a refused change at the first response that shows its ETag or its value. A refused
@@ -180,7 +213,7 @@ func (p *projection) addPage(r *Request) {
 	}
 	firstIndex, _ := slices.BinarySearch(p.keys, max(r.Key, r.StartAfter+"\x00"))
 	for _, key := range p.keys[firstIndex:] {
-		if !strings.HasPrefix(key, r.Key) || r.IsTruncated && (len(r.Entries) == 0 || key > r.Entries[len(r.Entries)-1].Key) {
+		if !r.coversKey(key) {
 			return
 		}
 		if etag, isListed := listed[key]; isListed {
@@ -189,6 +222,11 @@ func (p *projection) addPage(r *Request) {
 			p.addStep(key, r, r.End, step{action: actionReadAbsent})
 		}
 	}
+}
+
+// coversKey reports whether key is in the range of the page r.
+func (r *Request) coversKey(key string) bool {
+	return key > r.StartAfter && strings.HasPrefix(key, r.Key) && (!r.IsTruncated || len(r.Entries) > 0 && key <= r.Entries[len(r.Entries)-1].Key)
 }
 
 // findFirstIllegalRequest returns the earliest request that the longest legal order omits.

@@ -60,36 +60,53 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range scenarios {
 		t.Run(scenario.name, func(t *testing.T) {
-			interval := 10 * time.Millisecond
-			if !*isLongRun {
-				interval *= 4
-			}
 			if !scenario.isShort {
 				requireAllScenarios(t)
 			}
+			settings, isKnown := bucketKinds[*bucketKind]
+			require.True(t, isKnown, "unknown -bucket=%s", *bucketKind)
 			c := startCluster(t, scenario.nodeCount)
-			stopLoad := c.start(interval)
-			defer func() {
-				stopLoad()
-				result := c.checkHistory()
-				require.True(t, result.ValidatedDateCount > 0 || !*isLongRun, "no date validated its version")
-				require.Positive(t, result.IncrementCount, "no counter was incremented")
-				for _, kind := range []Kind{KindWrite, KindDelete, KindTag, KindHeader, KindGet, KindHead, KindList} {
-					require.Positive(t, result.AnswerCounts[kind], "no %s was answered", kind)
-				}
-			}()
-			time.Sleep(time.Second)
-			scenario.injectInto(c)
-			stopLoad()
-			// After repair, any 10 servers must suffice for every key.
-			c.waitUntilRepaired()
-			c.shuffleServers()
-			c.Kill(c.servers[:4]...)
-			c.logEvent("final reads without %v", c.servers[:4])
-			c.readAllKeys(c.clients[uncachedProxy])
-			c.checkUsage()
+			c.configureBucket(settings)
+			c.runScenario(scenario.injectInto)
 		})
 	}
+}
+
+// runScenario calls injectFaults under the load, and checks the history.
+func (c *cluster) runScenario(injectFaults func(*cluster)) {
+	interval := 10 * time.Millisecond
+	if !*isLongRun {
+		interval *= 4
+	}
+	stopLoad := c.start(interval)
+	defer func() {
+		stopLoad()
+		result := c.checkHistory()
+		require.True(c.t, result.ValidatedDateCount > 0 || !*isLongRun, "no date validated its version")
+		require.Positive(c.t, result.IncrementCount, "no counter was incremented")
+		kinds := []Kind{KindWrite, KindDelete, KindTag, KindGet, KindHead, KindList}
+		if c.Settings.IsVersioned {
+			kinds = append(kinds, KindDeleteVersion, KindRestore, KindListVersions)
+		} else {
+			kinds = append(kinds, KindHeader)
+		}
+		for _, kind := range kinds {
+			require.Positive(c.t, result.AnswerCounts[kind], "no %s was answered", kind)
+		}
+		require.Equal(c.t, c.Settings.IsVersioned, result.KeptVersionCount > 0, "kept_versions=%d", result.KeptVersionCount)
+		require.Equal(c.t, c.Settings.HasFeed, result.EventCount > 0, "events=%d", result.EventCount)
+	}()
+	time.Sleep(time.Second)
+	injectFaults(c)
+	stopLoad()
+	// After repair, any 10 servers must suffice for every key.
+	c.waitUntilRepaired()
+	c.shuffleServers()
+	c.Kill(c.servers[:4]...)
+	c.logEvent("final reads without %v", c.servers[:4])
+	c.readAllKeys(c.clients[uncachedProxy])
+	c.drainFeed()
+	c.checkUsage()
 }
 
 // beginFault permits the documented refusals of the requests that are in flight during action.
@@ -274,15 +291,20 @@ func failDisks(c *cluster) {
 	}
 }
 
-// skewClocks stays within the 15 minutes that a signature allows a proxy.
 func skewClocks(c *cluster) {
 	for _, sign := range []int64{1, -1, 0} {
-		c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 600_000}, "proxy-0")
-		c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 600_000}, "proxy-1")
-		c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 365 * 86_400_000}, c.servers[:5]...)
-		c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 365 * 86_400_000}, c.servers[5:10]...)
+		c.setClockSkew(sign)
 		time.Sleep(faultDuration)
 	}
+}
+
+// setClockSkew stays within the 15 minutes that a signature allows a proxy. sign is 1, -1 or 0.
+func (c *cluster) setClockSkew(sign int64) {
+	c.RecordClockSkew()
+	c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 600_000}, "proxy-0")
+	c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 600_000}, "proxy-1")
+	c.setFaults(fault.Settings{ClockSkewMilliseconds: sign * 365 * 86_400_000}, c.servers[:5]...)
+	c.setFaults(fault.Settings{ClockSkewMilliseconds: -sign * 365 * 86_400_000}, c.servers[5:10]...)
 }
 
 func stopControlPlane(c *cluster) {

@@ -6,10 +6,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
@@ -44,6 +46,9 @@ const (
 )
 
 var roundKinds = []roundKind{roundTenFragments, roundTolerated, roundRandom}
+
+// soakBucketKinds has four elements and roundKinds three, so twelve rounds have every combination.
+var soakBucketKinds = []string{"plain", "versioned", "feed", "interval"}
 
 // soak runs rounds of overlapping faults. Each round loads a bucket of its own, whose objects are not
 // requested again before the last round has ended.
@@ -84,18 +89,39 @@ func TestSoak(t *testing.T) {
 	}()
 	for loadDuration < *soakDuration {
 		s.cluster = s.createBucket(fmt.Sprint("round-", len(buckets)))
+		s.configureBucket(bucketKinds[soakBucketKinds[len(buckets)%len(soakBucketKinds)]])
 		buckets = append(buckets, s.cluster)
 		loadDuration += s.runRound(roundKinds[(len(buckets)-1)%len(roundKinds)])
 	}
-	for _, bucket := range buckets {
-		s.eventCounts["complete object"] += bucket.requireCompleteObjects()
+	var objectCount atomic.Int64
+	visitBuckets(t, buckets, func(bucket *cluster) {
+		objectCount.Add(int64(bucket.requireCompleteObjects()))
+		bucket.drainFeed()
 		bucket.checkUsage()
+	})
+	s.eventCounts["complete object"] = int(objectCount.Load())
+}
+
+// visitBuckets runs check in a subtest for each bucket, four at a time.
+func visitBuckets(t *testing.T, buckets []*cluster, check func(*cluster)) {
+	var subtests errgroup.Group
+	subtests.SetLimit(4)
+	for _, bucket := range buckets {
+		subtests.Go(func() error {
+			defer func() { bucket.t = t }()
+			t.Run(bucket.clients[0].Bucket, func(t *testing.T) {
+				bucket.t = t
+				check(bucket)
+			})
+			return nil
+		})
 	}
+	require.NoError(t, subtests.Wait())
 }
 
 // runRound begins and ends with every object complete. It returns the duration of its load.
 func (s *soak) runRound(kind roundKind) time.Duration {
-	s.logEvent("bucket=%s kind=%q time=%v", s.clients[0].Bucket, kind, s.started.Format(time.StampMilli))
+	s.logEvent("bucket=%s settings=%+v kind=%q time=%v", s.clients[0].Bucket, s.Settings, kind, s.started.Format(time.StampMilli))
 	s.writeColdObjects()
 	s.waitUntilHealthy()
 	r := &soakRound{soak: s, kind: kind, partition: protocol.PartitionID(s.faultRandom.IntN(partitionCount)), outages: map[string]func(){}}

@@ -78,7 +78,8 @@ func (c *Client) CompleteUpload(upload *Upload) *Request {
 			IfMatch: formatOptional(r.IfMatch), IfNoneMatch: formatOptional(r.IfNoneMatch),
 		})
 		if err == nil {
-			r.ETag = aws.ToString(output.ETag)
+			r.ETag, r.VersionID = aws.ToString(output.ETag), aws.ToString(output.VersionId)
+			r.HasEarlyStatus = hasEarlyStatus(output.ResultMetadata)
 		}
 		return err
 	})

@@ -54,6 +54,8 @@ func TestGenerateArchive(t *testing.T) {
 	g.withdrawAccess(cluster)
 	g.createVersionedBucket(cluster)
 	g.writeVersions("checkpointed/")
+	g.deleteWithStamp(cluster, "checkpointed/stamped")
+	g.createFullBucket(cluster)
 	// The moves to a new server leave votes on the holders, and further epochs in the map.
 	cluster.RunCommand("dev", "add-node")
 	cluster.Reload()
@@ -70,6 +72,7 @@ func TestGenerateArchive(t *testing.T) {
 	g.putConcurrently("loaded/")
 	g.writeObjects("log/")
 	g.writeVersions("log/")
+	g.deleteWithStamp(cluster, "log/stamped")
 	g.setHistoryInterval()
 	g.putObject("later/overwritten", 3000)
 	g.putTag("later/tagged")

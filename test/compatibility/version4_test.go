@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,8 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
+	"ecstore/internal/control/client"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/storage/engine"
 	"ecstore/internal/tools/devcluster/devclustertest"
 	"ecstore/internal/tools/feedclient"
@@ -36,7 +39,7 @@ func sendCopyRunRequest(t *testing.T, cluster *devclustertest.Cluster, method st
 	return sendSigned(t, cluster, method, bucket+"?x-ecstore-copy-run", nil).Get(copyRunHeader)
 }
 
-// sendSigned requires the status 200, and returns the headers of the response.
+// sendSigned requires a status of success, and returns the headers of the response.
 func sendSigned(t *testing.T, cluster *devclustertest.Cluster, method, target string, body []byte) http.Header {
 	const payloadHash = "UNSIGNED-PAYLOAD"
 	request, err := http.NewRequestWithContext(t.Context(), method, cluster.Endpoints[0]+"/"+target, bytes.NewReader(body))
@@ -49,7 +52,7 @@ func sendSigned(t *testing.T, cluster *devclustertest.Cluster, method, target st
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Contains(t, []int{http.StatusOK, http.StatusNoContent}, response.StatusCode)
 	return response.Header
 }
 
@@ -61,6 +64,25 @@ func (g *generator) settleFailedDelete(cluster *devclustertest.Cluster, key stri
 	g.ConditionalKeys = append(g.ConditionalKeys, key)
 }
 
+// deleteWithStamp leaves the hidden marker of a replicated deletion.
+func (g *generator) deleteWithStamp(cluster *devclustertest.Cluster, key string) {
+	query := url.Values{stamp.WriteParameter: {g.Versioned.Stamp}}
+	sendSigned(g.t, cluster, http.MethodDelete, bucket+"/"+key+"?"+query.Encode(), nil)
+	g.DeletedKeys = append(g.DeletedKeys, key)
+}
+
+// createFullBucket leaves a bucket whose quota is reached.
+func (g *generator) createFullBucket(cluster *devclustertest.Cluster) {
+	input := &s3.PutObjectInput{Bucket: aws.String("full"), Key: aws.String("tile")}
+	_, err := g.client.CreateBucket(g.t.Context(), &s3.CreateBucketInput{Bucket: input.Bucket})
+	require.NoError(g.t, err)
+	cluster.RunCommand("bucket", "quota", *input.Bucket, "--objects", "1")
+	cluster.WaitUntil("the quota is reached", func() bool {
+		_, err := g.client.PutObject(g.t.Context(), input)
+		return err != nil && strings.Contains(err.Error(), "QuotaExceeded")
+	})
+}
+
 func extractVersion4Archive(t *testing.T) (directory string) {
 	t.Parallel()
 	directory = t.TempDir()
@@ -68,14 +90,23 @@ func extractVersion4Archive(t *testing.T) (directory string) {
 	return directory
 }
 
+// Each partition lacks one of the 15 servers, so two of them have every key.
 func TestVersion4ArchiveHasItsElements(t *testing.T) {
-	disk, err := engine.Open(engine.Options{Directory: filepath.Join(extractVersion4Archive(t), "storage-0", "store")})
+	directory, found := extractVersion4Archive(t), map[string]bool{}
+	for _, name := range []string{"storage-0", "storage-1"} {
+		findVersion4Elements(t, filepath.Join(directory, name, "store"), found)
+	}
+	require.Len(t, found, 15, "%v", found)
+}
+
+func findVersion4Elements(t *testing.T, storeDirectory string, found map[string]bool) {
+	disk, err := engine.Open(engine.Options{Directory: storeDirectory})
 	require.NoError(t, err)
 	defer disk.Close()
 	require.Equal(t, format.Version4, disk.GetFormat())
+	require.NotEmpty(t, disk.GetRecord("tag_ceiling"))
 	iterator, err := disk.NewKeyIterator("")
 	require.NoError(t, err)
-	found := map[string]bool{}
 	for item, isFound := iterator.Next(); isFound; item, isFound = iterator.Next() {
 		id, consensus := &item.State.State.ID, item.State.Consensus
 		_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
@@ -83,6 +114,9 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 			"stored time":     id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
 			"lineage":         dateWriter>>63 != 0,
 			"write watermark": consensus != nil && !consensus.WriteWatermark.IsZero(),
+			"stamped marker":  item.State.State.IsHidden() && item.State.State.GetEnvelope().Stamp != "",
+			"promoted":        item.State.State.GetEnvelope().IsPromoted,
+			"droppable":       item.State.State.GetEnvelope().HistoryID.Nonce&3 == 3,
 			"entry":           object.IsEntryKey(item.Key) && !item.State.State.IsHidden(),
 			"deletion record": item.State.State.GetEnvelope().IsDeletionRecord,
 		} {
@@ -94,7 +128,18 @@ func TestVersion4ArchiveHasItsElements(t *testing.T) {
 		}
 	}
 	require.NoError(t, iterator.Close())
-	require.Len(t, found, 10, "%v", found)
+}
+
+// A reader refuses a member that it does not know, so TestClusterServesEveryObject fails if one of these is renamed.
+func TestVersion4ArchiveHasItsCatalogMembers(t *testing.T) {
+	content, err := os.ReadFile(filepath.Join(extractVersion4Archive(t), "proxy-0", client.CacheFileName))
+	require.NoError(t, err)
+	for _, member := range []string{
+		"feed", "retention_seconds", "notifications", "is_implicit", "stamped_markers_until", "versioning", "interval_seconds",
+		"quota", "max_bytes", "max_objects", "reached", "no_delete", "no_delete_versions",
+	} {
+		require.Contains(t, string(content), `"`+member+`":`)
+	}
 }
 
 func TestVersion4ArchiveHasRecordsInBothTiers(t *testing.T) {
@@ -141,7 +186,7 @@ func (u *upgrade) requireReleaseRefusesMember(name string) {
 	u.Restart(name)
 }
 
-const feedCursorName = "archive"
+const feedCursorName, feedCursorState = "archive", `{"compared_key":"14/0/0.png"}`
 
 func openFeed(t *testing.T, cluster *devclustertest.Cluster) *feedclient.Client {
 	options := cluster.NewS3Client(0).Options()
@@ -158,16 +203,17 @@ func (g *generator) storeFeedCursor(cluster *devclustertest.Cluster) {
 	require.NoError(g.t, feed.Enable(g.t.Context(), 0))
 	page, err := feed.ReadPage(g.t.Context(), "now", "", 0)
 	require.NoError(g.t, err)
-	require.NoError(g.t, feed.StoreCursor(g.t.Context(), feedCursorName, page.Cursor))
+	require.NoError(g.t, feed.StoreCursorWithState(g.t.Context(), feedCursorName, page.Cursor, []byte(feedCursorState)))
 	g.FeedCursor = page.Cursor
 }
 
 // requireFeed does not read from the stored cursor, because its events expire with the age of the archive.
 func requireFeed(t *testing.T, cluster *devclustertest.Cluster, expected *manifest) {
 	feed := openFeed(t, cluster)
-	cursor, err := feed.LoadCursor(t.Context(), feedCursorName)
+	stored, err := feed.LoadStoredCursor(t.Context(), feedCursorName)
 	require.NoError(t, err)
-	require.Equal(t, expected.FeedCursor, cursor)
+	require.Equal(t, expected.FeedCursor, stored.Cursor)
+	require.JSONEq(t, feedCursorState, string(stored.State))
 	startTime := time.Now()
 	cluster.WaitUntil("the feed has resumed from its checkpoints", func() bool {
 		status, err := feed.GetStatus(t.Context())

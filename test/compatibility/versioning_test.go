@@ -38,6 +38,8 @@ type versionedManifest struct {
 	Configuration  restore.Configuration
 	LifecycleRules []types.LifecycleRule
 	Quota          catalog.Quota
+	// Notifications have enabled the feed of the bucket.
+	Notifications []types.QueueConfiguration
 	// RestrictedKeys has one key with NoDelete, and one with NoDeleteVersions.
 	RestrictedKeys []catalog.AccessKey
 	// Stamp is the stored one of stampedKey.
@@ -72,7 +74,7 @@ func (g *generator) configureVersioning(configuration restore.Configuration) {
 	g.Versioned.Configuration = configuration
 }
 
-// createVersionedBucket leaves both kinds of null version as noncurrent ones, a stamped object, a quota and two restricted keys.
+// createVersionedBucket leaves both kinds of null version as noncurrent ones, a stamped object, a quota, a notification rule and two restricted keys.
 func (g *generator) createVersionedBucket(cluster *devclustertest.Cluster) {
 	expected := &versionedManifest{Versions: map[string][]expectedVersion{}, Quota: catalog.Quota{MaxBytes: 1 << 30, MaxObjects: 1000}}
 	g.Versioned = expected
@@ -93,6 +95,12 @@ func (g *generator) createVersionedBucket(cluster *devclustertest.Cluster) {
 	}}
 	_, err = g.client.PutBucketLifecycleConfiguration(g.t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: aws.String(versionedBucket), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: expected.LifecycleRules},
+	})
+	require.NoError(g.t, err)
+
+	expected.Notifications = []types.QueueConfiguration{{Id: aws.String("index"), QueueArn: aws.String("arn:ecstore:sqs:::indexer"), Events: []types.Event{"s3:ObjectCreated:*"}}}
+	_, err = g.client.PutBucketNotificationConfiguration(g.t.Context(), &s3.PutBucketNotificationConfigurationInput{
+		Bucket: aws.String(versionedBucket), NotificationConfiguration: &types.NotificationConfiguration{QueueConfigurations: expected.Notifications},
 	})
 	require.NoError(g.t, err)
 
@@ -128,9 +136,10 @@ func (g *generator) writeVersions(prefix string) {
 	g.Versioned.Versions[promoted] = versions[:1]
 }
 
-// setHistoryInterval follows the last write of a version.
+// setHistoryInterval follows the last overwrite of a version, and writes one that a later write could drop.
 func (g *generator) setHistoryInterval() {
 	g.configureVersioning(restore.Configuration{Status: types.BucketVersioningStatusEnabled, Interval: time.Hour})
+	g.putVersion("log/droppable", 700)
 }
 
 // requireVersioningRefused takes a cluster below version 4, whose first proxy runs this build.
@@ -161,6 +170,9 @@ func requireVersionedBucket(t *testing.T, cluster *devclustertest.Cluster, expec
 	lifecycle, err := client.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: aws.String(versionedBucket)})
 	require.NoError(t, err)
 	require.Equal(t, expected.LifecycleRules, lifecycle.Rules)
+	notifications, err := client.GetBucketNotificationConfiguration(t.Context(), &s3.GetBucketNotificationConfigurationInput{Bucket: aws.String(versionedBucket)})
+	require.NoError(t, err)
+	require.Equal(t, expected.Notifications, notifications.QueueConfigurations)
 	require.NotEmpty(t, expected.Stamp)
 	require.Equal(t, expected.Stamp, sendSigned(t, cluster, http.MethodHead, versionedBucket+"/"+stampedKey+"?"+stamp.ReadSubresource, nil).Get(stamp.StoredHeader))
 

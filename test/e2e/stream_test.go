@@ -131,13 +131,17 @@ func TestLateRepliesDoNotCorruptOtherObjects(t *testing.T) {
 					return
 				}
 				result, err := store.Get(object.GetRequest{Key: key})
+				if !assert.NoError(t, err, "Get of size=%d round=%d", size, round) {
+					return
+				}
 				received := bytes.NewBuffer(bytes.Clone(result.Bytes.GetBytes()))
 				if result.Body != nil {
 					err = result.Body.WriteRange(received, 0, result.Size)
 				}
 				result.Close()
-				assert.NoError(t, err)
-				assert.True(t, bytes.Equal(body, received.Bytes()), "size=%d round=%d", size, round)
+				if assert.NoError(t, err, "WriteRange of size=%d round=%d", size, round) {
+					assert.True(t, bytes.Equal(body, received.Bytes()), "wrong bytes for size=%d round=%d", size, round)
+				}
 			}
 		})
 	}

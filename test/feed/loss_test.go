@@ -77,6 +77,7 @@ func TestReplicationAfterALossAtEitherSite(t *testing.T) {
 		r.source.putObject(key, content)
 	}
 	r.catchUp()
+	r.skipRepetition()
 	r.destination.loseDisks(11)
 	r.source.putObject("overwritten", "second")
 	r.source.deleteObject("deleted")
@@ -87,7 +88,7 @@ func TestReplicationAfterALossAtEitherSite(t *testing.T) {
 	argv[1] = "copy"
 	output, err := r.source.runProcess(environment, argv...)
 	require.NoError(t, err, output)
-	require.Regexp(t, `^2 copied .* 1 unchanged`, output)
+	require.Regexp(t, `(?m)^2 copied .* 1 unchanged`, output)
 	r.requireEqualObjects()
 
 	// The replica now has the only copies, which the comparison after the source's loss must keep.

@@ -30,6 +30,7 @@ import (
 var (
 	replicationKeyCount    = flag.Int("replication.keys", 50_000, "number of tiles of BenchmarkReplication")
 	replicationRates       = flag.String("replication.rates", "8000,16000", "its changes per second, of which 3 in 8 are overwrites and the others tag updates")
+	replicationBacklogs    = flag.String("replication.backlogs", "put=1 tag=1", "the --mix of each backlog that it drains while the source is idle, separated by spaces")
 	replicationDuration    = flag.Duration("replication.duration", 8*time.Second, "length of each of its loads")
 	replicationRoundTrip   = flag.Duration("replication.round-trip", siteRoundTrip, "round trip to its destination, or 0 for no relay")
 	replicationConcurrency = flag.Int("replication.concurrency", 2048, "--concurrency of its replicator")
@@ -87,11 +88,15 @@ func (b *replicationBenchmark) measurePhase(name string, isFinished func(replica
 	var last replicate.Status
 	// peakRate is the highest of any two seconds, which leaves out the wait for the last watermark.
 	var peakRate, windowCount int64 = 0, first.Copied + first.Retagged
-	windowStart := startTime
+	windowStart, lastProgressTime := startTime, startTime
 	for hasFinished := false; !hasFinished; time.Sleep(100 * time.Millisecond) {
+		previous := last
 		var err error
 		last, err = b.readStatus()
 		if err == nil {
+			if last.Copied+last.Retagged > previous.Copied+previous.Retagged {
+				lastProgressTime = time.Now()
+			}
 			lags, hasFinished = append(lags, last.Lag.Round(100*time.Millisecond)), isFinished(last)
 		}
 		if elapsed := time.Since(windowStart); err == nil && elapsed >= 2*time.Second {
@@ -101,13 +106,16 @@ func (b *replicationBenchmark) measurePhase(name string, isFinished func(replica
 		require.Less(b, time.Since(startTime), 5*time.Minute)
 	}
 	slices.Sort(lags)
-	duration, copied, tagged, unchanged := time.Since(startTime), last.Copied-first.Copied, last.Retagged-first.Retagged, last.Unchanged-first.Unchanged
-	fmt.Printf("%s: %.1fs peak_keys_per_s=%d copied=%d tagged=%d unchanged=%d lag_p50=%s lag_max=%s cpu_us_per_key:", name, duration.Seconds(), peakRate, copied, tagged, unchanged, lags[len(lags)/2], lags[len(lags)-1])
-	endSeconds := b.readProcessorSeconds()
+	copied, tagged, unchanged := last.Copied-first.Copied, last.Retagged-first.Retagged, last.Unchanged-first.Unchanged
+	keyCount, busySeconds := float64(copied+tagged+unchanged), lastProgressTime.Sub(startTime).Seconds()
+	fmt.Printf("%s: %.1fs keys_per_s=%.0f peak=%d copied=%d tagged=%d unchanged=%d lag_p50=%s lag_max=%s cpu_us_per_key:",
+		name, busySeconds, keyCount/busySeconds, peakRate, copied, tagged, unchanged, lags[len(lags)/2], lags[len(lags)-1])
+	endSeconds, totalSeconds := b.readProcessorSeconds(), 0.0
 	for _, group := range []string{"replicator", "relay", "proxies", "servers", "source"} {
-		fmt.Printf(" %s=%.0f", group, 1e6*(endSeconds[group]-startSeconds[group])/float64(copied+tagged+unchanged))
+		fmt.Printf(" %s=%.0f", group, 1e6*(endSeconds[group]-startSeconds[group])/keyCount)
+		totalSeconds += endSeconds[group] - startSeconds[group]
 	}
-	fmt.Println()
+	fmt.Printf(" cores=%.1f\n", totalSeconds/busySeconds)
 }
 
 // BenchmarkReplication prints the duration of a first copy, and the lag under the changes of the workload "tiles". Run it with -benchtime 1x.
@@ -145,15 +153,17 @@ func BenchmarkReplication(benchmark *testing.B) {
 		return err == nil && status.Copied > 0
 	})
 	b.measurePhase("first copy", func(status replicate.Status) bool { return status.Copied >= int64(*replicationKeyCount) })
-	for rate := range strings.SplitSeq(*replicationRates, ",") {
+	for _, rate := range strings.Fields(strings.ReplaceAll(*replicationRates, ",", " ")) {
 		b.measureLoad(rate+"/s", b.startLoad("--rate", rate, "--duration", replicationDuration.String(), "--resume-history", b.historyPath))
 	}
 	// The two clusters share the processors, so only a backlog shows what the replicator and the destination can do.
-	require.NoError(b, replicator.Process.Signal(syscall.SIGSTOP))
-	loadError := b.startLoad("--clients", "1024", "--duration", "3s", "--resume-history", b.historyPath).Wait()
-	require.NoError(b, errors.Join(loadError, replicator.Process.Signal(syscall.SIGCONT)))
-	loadEnd := time.Now()
-	b.measurePhase("backlog", func(status replicate.Status) bool { return status.Lag < time.Since(loadEnd) })
+	for _, mix := range strings.Fields(*replicationBacklogs) {
+		require.NoError(b, replicator.Process.Signal(syscall.SIGSTOP))
+		loadError := b.startLoad("--mix", mix, "--clients", "1024", "--duration", "3s", "--resume-history", b.historyPath).Wait()
+		require.NoError(b, errors.Join(loadError, replicator.Process.Signal(syscall.SIGCONT)))
+		loadEnd := time.Now()
+		b.measurePhase("backlog of "+mix, func(status replicate.Status) bool { return status.Lag < time.Since(loadEnd) })
+	}
 }
 
 // measureLoad ends when the replica has every change of load.

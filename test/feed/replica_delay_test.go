@@ -171,7 +171,7 @@ func (r *replication) requireRepairByRepetition() {
 	progress, err := r.readProgress(t.Context())
 	require.NoError(t, err)
 	require.NotZero(t, progress.GapTime, "no repetition is scheduled")
-	r.replaceState(map[string]any{"gap_time": progress.GapTime.Add(-time.Hour)})
+	r.replaceGapTime(new(progress.GapTime.Add(-time.Hour)))
 	r.startReplicator()
 	r.source.WaitUntil("the comparison has been repeated", func() bool {
 		progress, err := r.readProgress(t.Context())

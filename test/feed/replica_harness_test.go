@@ -109,21 +109,26 @@ func (r *replication) readProgress(ctx context.Context) (progress replicaProgres
 	return progress, err
 }
 
-// replaceState replaces the state that is stored with the cursor. No replicator may be running.
-func (r *replication) replaceState(fields map[string]any) {
+// replaceGapTime changes only the gap_time of the state that is stored with the cursor. No replicator may be running.
+func (r *replication) replaceGapTime(gapTime *time.Time) {
 	t := r.source.t
 	status, err := r.source.feed.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Len(t, status.Cursors, 1)
-	stored := status.Cursors[0]
+	feed := r.source.openFeed(status.Cursors[0].Prefix, r.source.getCredentials())
+	stored, err := feed.LoadStoredCursor(t.Context(), status.Cursors[0].Name)
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(stored.State, &fields))
+	require.Contains(t, fields, "gap_time", "no repetition is scheduled")
+	fields["gap_time"] = gapTime
 	state, err := json.Marshal(fields)
 	require.NoError(t, err)
-	feed := r.source.openFeed(stored.Prefix, r.source.getCredentials())
 	require.NoError(t, feed.StoreCursorWithState(t.Context(), stored.Name, stored.Cursor, state))
 }
 
 // skipRepetition stores the state that follows the repetition of a first copy, so that later runs use only the feed.
-func (r *replication) skipRepetition() { r.replaceState(map[string]any{}) }
+func (r *replication) skipRepetition() { r.replaceGapTime(nil) }
 
 // waitUntilCurrent returns once a running replicator claims every change that has been acknowledged.
 func (r *replication) waitUntilCurrent() {

@@ -27,7 +27,7 @@ func testCopyWithMinIO(t *testing.T, cluster *devclustertest.Cluster) {
 	minio := startMinIO(t, cluster)
 	t.Run("migration", func(t *testing.T) {
 		t.Parallel()
-		checkRepeatedCopies(t, createBucket(t, minio, "tiles"), createBucket(t, cluster.NewS3Client(0), "from-minio"))
+		checkRepeatedCopies(t, createBucket(t, minio, "tiles"), createBucket(t, cluster.NewS3Client(0), "from-minio"), "--delete", "--trust-listing")
 	})
 	t.Run("unlisted-keys", func(t *testing.T) {
 		t.Parallel()

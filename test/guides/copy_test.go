@@ -24,11 +24,14 @@ import (
 
 var unusualKeys = []string{"a b.png", "a+b.png", "100%25.png", "q?x=1&y#z", "<tag>'\".xml", "zürich/地図 🗺.png"}
 
+// runCopy returns the summary first, because a slow run prints lines of progress in the same format.
 func runCopy(t *testing.T, environment []string, arguments ...string) (output string, _ error) {
 	command := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t), append([]string{"copy"}, arguments...)...)
 	command.Env = environment
-	outputBytes, err := command.CombinedOutput()
-	return string(outputBytes), err
+	var diagnostics strings.Builder
+	command.Stderr = &diagnostics
+	summary, err := command.Output()
+	return string(summary) + diagnostics.String(), err
 }
 
 func requireCopy(t *testing.T, source, destination bucket, expectedSummary string, flags ...string) {
@@ -59,8 +62,8 @@ func (b bucket) putMultipartObject(key string, content []byte) {
 	require.NoError(b.t, err)
 }
 
-// checkRepeatedCopies copies source, changes it in every way, and copies it again.
-func checkRepeatedCopies(t *testing.T, source, destination bucket) {
+// checkRepeatedCopies copies source, changes it in every way, and copies it again. The last run gets deletionFlags.
+func checkRepeatedCopies(t *testing.T, source, destination bucket, deletionFlags ...string) {
 	for _, key := range unusualKeys {
 		source.putObject(key, []byte(key), s3.PutObjectInput{Tagging: new("style=true%20color&sum=1%2B1&empty=")})
 	}
@@ -82,14 +85,14 @@ func checkRepeatedCopies(t *testing.T, source, destination bucket) {
 	require.NoError(t, err)
 	requireCopy(t, source, destination, `^2 copied .* 2 re-tagged, 4 unchanged, 0 deleted`)
 	require.Contains(t, destination.readObjects(), unusualKeys[2])
-	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, "--delete", "--trust-listing")
+	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, deletionFlags...)
 	require.Equal(t, source.readObjects(), destination.readObjects())
 }
 
 func testBackup(t *testing.T, cluster *devclustertest.Cluster) {
 	secondCluster := devclustertest.Start(t, devclustertest.Options{})
 	original, backup := createBucket(t, cluster.NewS3Client(0), "original"), createBucket(t, secondCluster.NewS3Client(0), "backup")
-	checkRepeatedCopies(t, original, backup)
+	checkRepeatedCopies(t, original, backup, "--delete")
 	restored := createBucket(t, cluster.NewS3Client(0), "restored")
 	requireCopy(t, backup, restored, `^8 copied`)
 	require.Equal(t, original.readObjects(), restored.readObjects())

@@ -104,6 +104,8 @@ func testCopyFromSwiftReplicaWithoutSegments(t *testing.T, cluster *devclusterte
 		w.Header().Set("Etag", fmt.Sprintf(`"%x"`, md5.Sum([]byte(hashes))))
 		w.Header().Set("X-Object-Manifest", "segments/tile/")
 		w.Header().Set("Content-Length", fmt.Sprint(len(content)))
+		// net/http would derive the type from content, so that the object would seem to change constantly.
+		w.Header().Set("Content-Type", "image/tiff")
 		io.WriteString(w, content)
 	})
 	require.Equal(t, "layer", copied.content)

@@ -2,6 +2,7 @@ package versioning
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -37,8 +38,11 @@ func TestFeedUsageAndMovesCoverVersions(t *testing.T) {
 	waitForEvent(feedapi.TypeCreated, second)
 	marker := h.deleteVersion("tile", nil)
 	waitForEvent(feedapi.TypeDeleteMarker, marker)
-	expectedUsage := usage.Bucket{Versions: 2, VersionBytes: int64(len(large) + len("small"))}
-	h.WaitUntil("the usage has both versions", func() bool { return h.GetUsage(*bucket) == expectedUsage })
+	waitForUsage := func(expected usage.Bucket) {
+		h.WaitUntil(fmt.Sprintf("the usage is %+v", expected), func() bool { return h.GetUsage(*bucket) == expected })
+	}
+	largeSize, smallSize := int64(len(large)), int64(len("small"))
+	waitForUsage(usage.Bucket{Versions: 2, VersionBytes: largeSize + smallSize})
 
 	h.RunCommand("dev", "add-node")
 	h.Reload()
@@ -56,6 +60,11 @@ func TestFeedUsageAndMovesCoverVersions(t *testing.T) {
 	h.waitForRepair()
 	h.deleteVersion("tile", &marker)
 	waitForEvent(feedapi.TypeCreated, second)
+	waitForUsage(usage.Bucket{Objects: 1, Bytes: smallSize, Versions: 1, VersionBytes: largeSize})
+	h.deleteVersion("tile", &second)
+	waitForUsage(usage.Bucket{Objects: 1, Bytes: largeSize})
+	h.putVersion("tile", "small")
+	waitForUsage(usage.Bucket{Objects: 1, Bytes: smallSize, Versions: 1, VersionBytes: largeSize})
 }
 
 func TestLostVersionsAreListedAndCanBeDeleted(t *testing.T) {

@@ -176,10 +176,25 @@ func TestOverloadOfManyBucketsIsShed(t *testing.T) {
 	t.Parallel()
 	runModel(t, &modelCluster{serviceTime: 200 * time.Microsecond, latency: time.Millisecond}, func(t *testing.T, c *modelCluster) {
 		c.startTenants(400, 10)
-		// The last pause began at 4 s. TestKnownIssuePauseRaisesTheCapacityOfAnOverload covers the time after it.
-		time.Sleep(5500 * time.Millisecond)
-		assert.LessOrEqual(t, c.runningCost.Load(), int64(saturatedCapacity))
+		time.Sleep(4 * time.Second)
+		// These bounds are the stated size of the excess of TestKnownIssuePauseRaisesTheCapacityOfAnOverload.
+		peakCost, excessDuration := c.sampleRunningCost()
+		assert.Less(t, float64(peakCost), 2.1*saturatedCapacity)
+		assert.Less(t, excessDuration, time.Second)
 	})
+}
+
+// sampleRunningCost observes one pauseInterval. excessDuration is the time for which the cost is above saturatedCapacity.
+func (c *modelCluster) sampleRunningCost() (peakCost int64, excessDuration time.Duration) {
+	for range pauseInterval / adjustmentInterval {
+		time.Sleep(adjustmentInterval)
+		cost := c.runningCost.Load()
+		peakCost = max(peakCost, cost)
+		if cost > saturatedCapacity {
+			excessDuration += adjustmentInterval
+		}
+	}
+	return peakCost, excessDuration
 }
 
 // The capacity grows until the latency shows the operations that have started after the pause.
@@ -188,11 +203,7 @@ func TestKnownIssuePauseRaisesTheCapacityOfAnOverload(t *testing.T) {
 	runModel(t, &modelCluster{serviceTime: 200 * time.Microsecond, latency: time.Millisecond}, func(t *testing.T, c *modelCluster) {
 		c.startTenants(400, 10)
 		time.Sleep(4 * time.Second)
-		var peakCost int64
-		for range pauseInterval / adjustmentInterval {
-			time.Sleep(adjustmentInterval)
-			peakCost = max(peakCost, c.runningCost.Load())
-		}
+		peakCost, _ := c.sampleRunningCost()
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, peakCost, int64(saturatedCapacity)) })
 	})
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,6 +24,10 @@ type modelCluster struct {
 	// latencyPerCost, for each unit of cost in progress, makes the latency rise gradually with the load.
 	latencyPerCost time.Duration
 	proxyCount     int
+	// arrivalTime is the work for each request before its admission, and thus for a refusal.
+	arrivalTime time.Duration
+	// writeFactor, if not 0, replaces modelWriteFactor.
+	writeFactor int64
 
 	t          *testing.T
 	limiters   []*Limiter
@@ -90,12 +95,18 @@ func runModel(t *testing.T, c *modelCluster, action func(*testing.T, *modelClust
 	})
 }
 
+// enqueueWork returns the time until the cluster has done its earlier work, and further work of the given duration.
+func (c *modelCluster) enqueueWork(duration time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delay := max(time.Until(c.busyEnd), 0) + duration
+	c.busyEnd = time.Now().Add(delay)
+	return delay
+}
+
 // serveOperation returns once the servers have replied.
 func (c *modelCluster) serveOperation(cost int64) {
-	c.mutex.Lock()
-	delay := max(time.Until(c.busyEnd), 0) + time.Duration(cost)*c.serviceTime
-	c.busyEnd = time.Now().Add(delay)
-	c.mutex.Unlock()
+	delay := c.enqueueWork(time.Duration(cost) * c.serviceTime)
 	c.scheduler.suspendTask(delay + c.latency + time.Duration(c.lag.Load()) + time.Duration(c.runningCost.Add(cost))*c.latencyPerCost)
 	c.runningCost.Add(-cost)
 }
@@ -117,6 +128,9 @@ func (c *modelCluster) attemptRequest(load *modelLoad, priority Priority) bool {
 		c.serveOperation(load.cost)
 		return true
 	}
+	if c.arrivalTime > 0 {
+		c.scheduler.suspendTask(c.enqueueWork(c.arrivalTime))
+	}
 	ticket, err := Ticket{}, ErrShed
 	if !limiter.ShouldShed(load.tenant, priority) {
 		c.scheduler.callBlocking(func() { ticket, err = limiter.Admit(load.tenant, priority) })
@@ -134,7 +148,7 @@ func (c *modelCluster) attemptRequest(load *modelLoad, priority Priority) bool {
 		c.serveOperation(1 + load.cost)
 		ticket.CountViewer()
 	} else {
-		c.serveOperation(modelWriteFactor + load.cost)
+		c.serveOperation(cmp.Or(c.writeFactor, modelWriteFactor) + load.cost)
 		c.scheduler.suspendTask(modelCommitDelay + time.Duration(c.lag.Load()))
 	}
 	c.scheduler.suspendTask(load.clientDelay)
@@ -147,14 +161,20 @@ func (c *modelCluster) sendRequest(load *modelLoad, priority Priority) {
 			c.scheduler.suspendTask(25 * time.Millisecond << attempt)
 		}
 		isAnswered := c.attemptRequest(load, priority)
-		load.mutex.Lock()
+		load.recordAttempt(isAnswered, startTime)
 		if isAnswered {
-			load.results.latencies = append(load.results.latencies, time.Since(startTime))
-			load.mutex.Unlock()
 			return
 		}
-		load.results.refusalCount++
-		load.mutex.Unlock()
+	}
+}
+
+func (l *modelLoad) recordAttempt(isAnswered bool, startTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isAnswered {
+		l.results.latencies = append(l.results.latencies, time.Since(startTime))
+	} else {
+		l.results.refusalCount++
 	}
 }
 
@@ -174,6 +194,22 @@ func (c *modelCluster) startSenders(load *modelLoad, senderCount int, send func(
 
 func (c *modelCluster) startClosedLoop(load *modelLoad, clientCount int) *modelLoad {
 	return c.startSenders(load, clientCount, func(int) { c.sendRequest(load, load.priority) })
+}
+
+// isWriteOfUsualMix selects 2 of 7 requests, as 32 of 112 are writes.
+func isWriteOfUsualMix(requestIndex int) bool { return requestIndex%7 < 2 }
+
+// startUsualMix starts a closed loop whose clients send both reads and writes.
+func (c *modelCluster) startUsualMix(clientCount int) (readers, writers *modelLoad) {
+	readers, writers = &modelLoad{tenant: mainTenant}, newWriters()
+	c.startSenders(readers, clientCount, func(index int) {
+		if isWriteOfUsualMix(index) {
+			c.sendRequest(writers, PriorityWrite)
+		} else {
+			c.sendRequest(readers, PriorityInteractive)
+		}
+	})
+	return readers, writers
 }
 
 // startOpenLoop sends rate requests a second on up to 4,096 connections. A request that finds none free is dropped.

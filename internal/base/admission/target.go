@@ -46,7 +46,7 @@ func (c *controller) chooseTarget() time.Duration {
 	if c.load.viewerRate == 0 {
 		return c.getHighTarget() + throughputMargin
 	}
-	if c.isUsualMix() || c.isUsualRate() || c.trial.isActive {
+	if c.isUsualMix() || c.isUsualRate() || c.trial.isActive && c.capacity < maxTrialCapacity {
 		return time.Duration(float64(c.getHighTarget()) * (1 + highFairnessSlope*unservedShare))
 	}
 	return time.Duration(float64(c.getLowTarget()) * (1 + lowFairnessSlope*(unservedShare-0.5)))

@@ -17,6 +17,8 @@ const (
 	minExcessFactor, excessPeriodCount = 1.02, 3
 	// A cluster that serves its load has at most smallBacklog limited operations of a proxy.
 	smallBacklog = saturatedCapacity / 2
+	// From maxTrialCapacity on, a trial has the low target. Further writes add almost no throughput, and thousands that start together stall the reads.
+	maxTrialCapacity = usualMixCapacity
 	// capacityTolerance covers the error of the estimate in mayDemandFit.
 	capacityTolerance = 1.1
 	// starvedShare is below the share of its demand that a flood gets, since refusals are paced.

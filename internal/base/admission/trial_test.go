@@ -31,3 +31,14 @@ func TestTrialFailsOnlyIfItsBacklogStays(t *testing.T) {
 		assert.Equal(t, testCase.expectedFailure, !c.trial.isActive, name)
 	}
 }
+
+// On real servers, thousands of writes raise the median of the reads only to about 5 ms, which is far below the high target.
+func TestTrialBoundsTheRunningWritesBelowTheHighTarget(t *testing.T) {
+	c := &NewLimiter(nil).controller
+	c.baseLatency, c.latency, c.capacity, c.trial.isActive = 600*time.Microsecond, 5*time.Millisecond, idleCapacity, true
+	c.load = loadSummary{viewerRate: 10_000, pendingReadCount: 50, waiterCount: 2000, limitedRate: 40_000, limitedDemand: 50_000}
+	for range time.Second / adjustmentInterval {
+		c.adjustCapacity(adjustmentInterval)
+	}
+	assert.InEpsilon(t, maxTrialCapacity, c.capacity, 0.2)
+}

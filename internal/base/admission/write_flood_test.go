@@ -107,15 +107,7 @@ func TestClosedLoopOfTheUsualMixKeepsTheThroughput(t *testing.T) {
 	for _, testCase := range []struct{ earlierViewerRate, clientCount int }{{100, 1024}, {5000, 1024}} {
 		runModel(t, newWriteModel(1), func(t *testing.T, c *modelCluster) {
 			c.startViewers(mainTenant, testCase.earlierViewerRate).stop()
-			readers, writers := &modelLoad{tenant: mainTenant}, newWriters()
-			c.startSenders(readers, testCase.clientCount, func(index int) {
-				// 2 of 7 operations are writes, as 32 of 112 are.
-				if index%7 < 2 {
-					c.sendRequest(writers, PriorityWrite)
-				} else {
-					c.sendRequest(readers, PriorityInteractive)
-				}
-			})
+			readers, writers := c.startUsualMix(testCase.clientCount)
 			time.Sleep(time.Second)
 			results := measureLoads(4*time.Second, readers, writers)
 			assert.InEpsilon(t, 20_000, results[0].getRate()+modelWriteFactor*results[1].getRate(), 0.02)

@@ -98,6 +98,10 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 		lineNumber++
 		line = bytes.Join(bytes.Fields(line), nil)
 		accepted, isAccepted := bytes.CutPrefix(line, []byte(acceptedPrefix))
+		// A missing line feed would otherwise join two secrets into a third.
+		if bytes.Contains(accepted, []byte(acceptedPrefix)) {
+			return nil, fmt.Errorf("line %d: %q follows other text, expected a line feed before it", lineNumber, acceptedPrefix)
+		}
 		if !isAccepted {
 			secrets[0] = append(secrets[0], line...)
 			continue

@@ -49,6 +49,8 @@ func TestInvalidSecretIsRejected(t *testing.T) {
 		testSecret[1:] + "\n":           "has 31 bytes",
 		testSecret + "\naccept: short":  "line 2: secret has 5 bytes",
 		"accept: " + testSecret:         "has 0 bytes",
+		testSecret + "accept: other":    `line 1: "accept:" follows other text`,
+		testSecret + "\raccept: other":  `line 1: "accept:" follows other text`,
 		strings.Repeat("ab", 32):        "only 2 distinct",
 		strings.Repeat(testSecret, 200): "exceeds the limit",
 	} {

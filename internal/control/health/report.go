@@ -38,7 +38,7 @@ type SlotReport struct {
 	// abstains on a key.
 	LacksFragments bool
 	KeyCount       int64
-	// UnsettledKeyCount is 0 if every change from before the request is complete on all slots or has been
+	// UnsettledKeyCount is 0 if every version from before the request is complete on all slots or has been
 	// overwritten, and otherwise the size of the backlog.
 	UnsettledKeyCount int64
 	// UnfoundCount is the objects of which the latest repair pass reached too few fragments to decode them.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
@@ -16,6 +17,7 @@ import (
 	"ecstore/internal/control/operator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // damagedStore has records whose markers remain, and whose contents fail with an error until they are overwritten.
@@ -286,4 +288,17 @@ func TestSmallEntryOutlastsItsFragments(t *testing.T) {
 	c.failEntries(protocol.ErrFewFragments, 5)
 	c.restoreBackup(c.backup)
 	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 5, Last: c.backupSequence + 5})
+}
+
+func TestKnownIssueRepeatedAcceptLossOmitsTheSkippedEntries(t *testing.T) {
+	c := startLossTest(t)
+	c.insertBucket(catalog.Bucket{Name: "lost"})
+	c.failEntries(protocol.ErrUncommitted, 1)
+	c.restoreBackup(c.backup)
+	// The first run is interrupted after this step, before it prints the skipped entries.
+	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 1, Last: c.backupSequence + 1})
+
+	repeated := new(operator.Loss)
+	require.NoError(t, c.acceptLoss(repeated))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, repeated.Catalog) })
 }

@@ -3,12 +3,14 @@ package member
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalogdb"
 	"ecstore/internal/control/client"
+	"ecstore/internal/testutil/knownissue"
 )
 
 func TestProxyFindsAChangeOfAnotherControlPlane(t *testing.T) {
@@ -70,4 +72,19 @@ func TestRolledBackControlPlaneGrantsNoLeaseWhileTheLogIsUnavailable(t *testing.
 	c.IsUnavailable.Store(false)
 	waitUntil(t, "the replay", func() bool { return c.readContents().LogSequence == expected.LogSequence })
 	c.waitForContents(proxy, expected)
+}
+
+func TestKnownIssueRestartedMemberGrantsNoLeaseWhileTheLogIsUnavailable(t *testing.T) {
+	c := startConfirmedCluster(t)
+	c.IsUnavailable.Store(true)
+	c.members[0].stop()
+	c.members[0].start(t)
+	waitUntil(t, "the reconnection", func() bool { _, err := c.ReadMap(t.Context()); return err == nil })
+	proxy := c.connect(t.TempDir(), true)
+	_, err := proxy.RenewLease(control.ReplicaPrefix+proxy.InstanceID, proxy.State.Load().CatalogRevision, true)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, proxy.HasLease()) })
+
+	c.IsUnavailable.Store(false)
+	waitUntil(t, "the lease", proxy.HasLease)
 }

@@ -61,13 +61,19 @@ func TestLeaseRequiresTheControlPlane(t *testing.T) {
 	waitUntil(t, "the lease is granted again", restarted.HasLease)
 }
 
-func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
-	t.Parallel()
+// startReplicaWithoutLease returns a client of a new cluster that renews no lease by itself, and the catalog's revision.
+func startReplicaWithoutLease(t *testing.T) (*client.Client, int64) {
 	c := startTestCluster(t, 1, 14)
 	require.NoError(t, c.FlushOutbox(t.Context(), c.Log)) // The start of the log changes the revision.
 	revision := c.connect(t.TempDir(), true).State.Load().CatalogRevision
 	replica := c.connect(t.TempDir(), false)
 	replica.LogCheckEnd.Store(replica.ReadClocks().AddDuration(time.Hour))
+	return replica, revision
+}
+
+func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
+	t.Parallel()
+	replica, revision := startReplicaWithoutLease(t)
 	for _, reportedRevision := range []int64{revision - 1, revision} {
 		_, err := replica.RenewLease(control.ReplicaPrefix+"test", reportedRevision, true)
 		require.NoError(t, err)
@@ -77,11 +83,7 @@ func TestReplicaThatIsBehindGetsNoLease(t *testing.T) {
 
 func TestLeaseEndsByEitherClock(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 1, 14)
-	require.NoError(t, c.FlushOutbox(t.Context(), c.Log)) // The start of the log changes the revision.
-	revision := c.connect(t.TempDir(), true).State.Load().CatalogRevision
-	replica := c.connect(t.TempDir(), false)
-	replica.LogCheckEnd.Store(replica.ReadClocks().AddDuration(time.Hour))
+	replica, revision := startReplicaWithoutLease(t)
 	require.WithinDuration(t, time.Now(), time.Unix(0, int64(replica.ReadClocks().Wall)), time.Hour)
 	for name, test := range map[string]struct {
 		elapsed  client.ClockPair

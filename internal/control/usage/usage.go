@@ -28,8 +28,7 @@ type Bucket struct {
 	// Uploads counts the unfinished multipart uploads, and UploadBytes the size of their parts.
 	Uploads     int64 `json:"uploads"`
 	UploadBytes int64 `json:"upload_bytes"`
-	// Versions counts the noncurrent versions without the delete markers, and VersionBytes their size. A current version that
-	// has been noncurrent before still has its entry, and counts here too.
+	// Versions counts the noncurrent versions without the delete markers, and VersionBytes their size.
 	Versions     int64         `json:"versions"`
 	VersionBytes int64         `json:"version_bytes"`
 	Quota        catalog.Quota `json:"quota,omitzero"`
@@ -95,10 +94,12 @@ func Collect(m *placement.Map, buckets []*catalog.Bucket, exchange Exchange) *Re
 	report := &Report{Buckets: make([]Bucket, len(buckets)), UncountedPartitions: len(uncounted)}
 	for index, bucket := range buckets {
 		prefix := bucket.FormatKey("")
+		// The entry of a promoted version is no noncurrent version. The deletion of such a version removes the entry before the head.
+		entries, promoted := prefixes[object.EntryNamespace+prefix], prefixes[object.PromotedNamespace+prefix]
 		report.Buckets[index] = Bucket{
 			Name: bucket.Name, Created: bucket.Created, Quota: bucket.Quota, Objects: prefixes[prefix].Count, Bytes: prefixes[prefix].Bytes,
 			Uploads: prefixes[object.UploadNamespace+prefix].Count, UploadBytes: prefixes[object.PartNamespace+prefix].Bytes,
-			Versions: prefixes[object.EntryNamespace+prefix].Count, VersionBytes: prefixes[object.EntryNamespace+prefix].Bytes,
+			Versions: max(entries.Count-promoted.Count, 0), VersionBytes: max(entries.Bytes-promoted.Bytes, 0),
 		}
 	}
 	return report

@@ -17,9 +17,9 @@ const (
 	reservedUpdateWindow = time.Minute
 )
 
-// ResolveGuard follows an Update that has failed with ErrGuarded, and repeats it if it has sent no marker. It returns the Update
+// resolveGuard follows an Update that has failed with ErrGuarded, and repeats it if it has sent no marker. It returns the Update
 // that has committed, and nil if no change that was checked against the replaced metadata has taken effect or ever will.
-func ResolveGuard(executor Executor, key string, update *Update) (*Update, error) {
+func resolveGuard(executor Executor, key string, update *Update) (*Update, error) {
 	var resolution *ConditionalChange
 	guarded := update.Result().ID.Version
 	err := executor.Execute(key, func(route quorum.Route) quorum.Operation {
@@ -81,7 +81,14 @@ func (c *ConditionalChange) checkReservedUpdate() error {
 // classifyReservedUpdate reports whether the promises show the reservation of an update that base lacks, and whether
 // that is within reservedUpdateWindow of wallNanos.
 func (r *ballotRound) classifyReservedUpdate(base *protocol.StateID, wallNanos uint64) (isUnchecked, isRecent bool) {
-	reserved := &r.accepted.Reserved.Update
+	var reserved protocol.StateID
+	for slot := range r.reservedUpdates {
+		// A server whose reservation is for a newer version lacks that committed version, as at most MaxUnavailableSlots do. The others
+		// among CommitQuorum promises include one of each reservation for base.
+		if id := &r.reservedUpdates[slot]; id.Version == base.Version || mutation.IsDisabled("a guard keeps the reservations of its version") {
+			reserved.Merge(id)
+		}
+	}
 	if reserved.Version != base.Version {
 		return false, false
 	}
@@ -102,7 +109,7 @@ func (r *ballotRound) needsAllPromises() bool {
 	return isUnchecked && !isRecent || r.mayHideReservation(r.required)
 }
 
-// guardWait is the state of the resolution in ResolveGuard. version is zero in any other ConditionalChange.
+// guardWait is the state of the resolution in resolveGuard. version is zero in any other ConditionalChange.
 type guardWait struct {
 	version protocol.Version
 	// promise is the highest in any probe, and probeCount counts the probes since that has changed.

@@ -125,7 +125,8 @@ func (d *Delete) awaitsProposal() bool {
 
 // mayProposeTags reports whether the update replaces only the tags, with a timestamp that depends on nothing that it reads.
 func (o *UpdateOptions) mayProposeTags() bool {
-	return o.Register == protocol.RegisterTags && o.chooseTimestamp == nil && o.checksumRegister == "" && !o.restartsAge && o.resolvedVersion.IsZero()
+	return o.Register == protocol.RegisterTags && o.chooseTimestamp == nil && o.checksumRegister == "" && !o.restartsAge && o.resolvedVersion.IsZero() &&
+		o.TagBound.Nanos() == 0 && !o.isQueryOnly
 }
 
 func (u *Update) getProposedTags() protocol.MetadataTimestamp {
@@ -186,20 +187,10 @@ func (u *Update) chooseTagTimestamp(id *protocol.StateID) protocol.MetadataTimes
 	}
 	u.proposal.holders = 0
 	timestamp := u.chooseMetadataTimestamp(id, protocol.RegisterTags, u.options.Writer)
-	minNanos := u.proposal.nanos
+	minNanos := max(u.proposal.nanos, u.options.TagBound.Nanos())
 	if !mutation.IsDisabled("a tag update exceeds the tag watermarks") {
-		minNanos = max(minNanos, u.tagWatermarks.getNanos(u.countVotes(id.Version)))
+		minNanos = max(minNanos, u.tagWatermarks.getNanos((u.findVotes(id.Version) & u.read.Voters).Count()))
 	}
 	timestamp.SetNanos(max(timestamp.Nanos(), minNanos+1))
 	return timestamp
-}
-
-// countVotes returns the number of voters whose first reply to the Read allows version to be current.
-func (u *Update) countVotes(version protocol.Version) (voteCount int) {
-	for slot := range u.read.Voters.All() {
-		if u.read.First[slot].ID.Version.Compare(version) <= 0 {
-			voteCount++
-		}
-	}
-	return voteCount
 }

@@ -98,7 +98,7 @@ func readCurrent(executor Executor, key string) (*read.Read, error) {
 	return operation, err
 }
 
-// RunUpdate runs an Update with the Origin of executor, and resolves a guard that it meets.
+// RunUpdate runs an Update with the Origin of executor, and any continuation that it needs.
 func RunUpdate(executor Executor, key string, options UpdateOptions) (*Update, error) {
 	update := new(Update)
 	err := executor.Execute(key, func(route quorum.Route) quorum.Operation {
@@ -106,8 +106,21 @@ func RunUpdate(executor Executor, key string, options UpdateOptions) (*Update, e
 		update.Init(route, options)
 		return update
 	})
-	if err == protocol.ErrGuarded {
-		return ResolveGuard(executor, key, update)
+	if NeedsContinuation(err) {
+		return ContinueUpdate(executor, key, update)
 	}
 	return update, err
+}
+
+// NeedsContinuation reports whether err, the result of an Update, is not yet that of its request.
+func NeedsContinuation(err error) bool {
+	return err == protocol.ErrGuarded || err == protocol.ErrReplaced
+}
+
+// ContinueUpdate runs the further operations of an update that NeedsContinuation. It returns the last Update and the result of the request.
+func ContinueUpdate(executor Executor, key string, update *Update) (*Update, error) {
+	if update.Err() == protocol.ErrReplaced {
+		return repeatUpdate(executor, key, update)
+	}
+	return resolveGuard(executor, key, update)
 }

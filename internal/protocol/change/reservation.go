@@ -18,14 +18,6 @@ func (c *changeClock) choosePosition(highest protocol.DataTimestamp) VersionPosi
 	return VersionPosition{highest.Advance(c.getTime()), c.getTime()}
 }
 
-// chooseMetadataTimestamp returns a timestamp above that of register in id, and above every reserved one. It requires hasTime.
-func (c *changeClock) chooseMetadataTimestamp(id *protocol.StateID, register protocol.Register, writer uint64) protocol.MetadataTimestamp {
-	if reserved := &c.reserved.Update; reserved.Version == id.Version && reserved.CompareRegister(id, register) > 0 && !mutation.IsDisabled("an update exceeds the reserved ones") {
-		id = reserved
-	}
-	return c.includeReservedDate(id, register).Advance(c.getTime(), writer)
-}
-
 // includeReservedDate returns the timestamp of register in id, or a later one with which a retried completion may commit that version.
 // The reservation of a newer version keeps that timestamp.
 func (c *changeClock) includeReservedDate(id *protocol.StateID, register protocol.Register) protocol.MetadataTimestamp {

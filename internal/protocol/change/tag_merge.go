@@ -1,6 +1,8 @@
 package change
 
 import (
+	"errors"
+
 	"ecstore/internal/protocol"
 )
 
@@ -55,4 +57,14 @@ func (m *TagMerge) Commit(executor Executor) error {
 	}
 	_, err := RunUpdate(executor, m.Key, options)
 	return err
+}
+
+// QueryTagBound returns a timestamp that exceeds the tags of the object at key, and those of each of its updates that has
+// failed. It is zero if key has no visible object.
+func QueryTagBound(executor Executor, key string) (protocol.MetadataTimestamp, error) {
+	update, err := RunUpdate(executor, key, UpdateOptions{Register: protocol.RegisterTags, isQueryOnly: true})
+	if errors.Is(err, protocol.ErrNotFound) {
+		return protocol.MetadataTimestamp{}, nil
+	}
+	return update.Result().ID.Metadata[protocol.RegisterTags], err
 }

@@ -19,7 +19,11 @@ type UpdateOptions struct {
 	Known protocol.State
 	// Writer is random and unique per update.
 	Writer uint64
+	// TagBound is exceeded by the new timestamp of RegisterTags.
+	TagBound protocol.MetadataTimestamp
 
+	// isQueryOnly ends the Update once it has chosen its state, which it neither reserves nor commits.
+	isQueryOnly bool
 	// tags, if not nil, replaces RegisterTags in the commit that replaces RegisterHeaders.
 	tags *string
 	// checksumRegister, if not empty, replaces RegisterChecksum in that commit.
@@ -33,6 +37,10 @@ type UpdateOptions struct {
 	acceptsHidden bool
 	// resolvedVersion is the version whose guard was resolved after an earlier reservation of the request, or zero.
 	resolvedVersion protocol.Version
+	// rereadCount counts the earlier Updates of the request that have failed with ErrReplaced. displacingVersion is the highest
+	// version of which the last of them has seen an update reserved.
+	rereadCount       int
+	displacingVersion protocol.Version
 }
 
 // Update replaces metadata of the current version. It moves no fragment bytes.
@@ -40,6 +48,8 @@ type Update struct {
 	querier
 	read    read.Read
 	options UpdateOptions
+	// reservations holds the Reservation.Update of the replies that precede the reservation of this Update.
+	reservations updateReservations
 	// isOverlapped is set if a reply to the commit showed a newer or an unfinished version.
 	isOverlapped bool
 	// isGuarded is set if one showed that a conditional change may depend on the metadata of the version.
@@ -76,7 +86,7 @@ func (u *Update) recordClosedBallot(slot protocol.Slot, reply *protocol.Reply) {
 	}
 }
 
-// isGuardResolved reports whether the replies show what ResolveGuard would establish: the empty proposal is chosen above
+// isGuardResolved reports whether the replies show what resolveGuard would establish: the empty proposal is chosen above
 // every earlier ballot, and every later prepare meets the update.
 func (u *Update) isGuardResolved() bool {
 	if mutation.IsDisabled("10 servers must show the end of a guarding ballot") {
@@ -85,7 +95,7 @@ func (u *Update) isGuardResolved() bool {
 	return u.closedHolders.Count() >= protocol.CommitQuorum && !mutation.IsDisabled("a finished ballot ends a guard")
 }
 
-// Err implements Operation. ErrGuarded must be passed to ResolveGuard.
+// Err implements Operation. An error for which NeedsContinuation is true must be passed to ContinueUpdate.
 func (u *Update) Err() error {
 	if u.Failure == nil && u.isGuarded && !u.isGuardResolved() && !mutation.IsDisabled("an update resolves a guard before it succeeds") {
 		return protocol.ErrGuarded
@@ -98,6 +108,7 @@ func (u *Update) Init(route quorum.Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.closed, u.closedHolders, u.closedBallot = 0, 0, protocol.Ballot{}
 	u.Route, u.origin, u.proposedVersion, u.awaitsProposal = route, options.Origin, protocol.Version{}, false
+	u.reservations = u.reservations[:0]
 	u.recordOutage(&route)
 	readOptions := read.Options{Known: options.Known, VersionOnly: true, PrecedesChange: true, NeedsWallClock: true}
 	if options.mayProposeTags() && !u.hasOutage {
@@ -125,6 +136,9 @@ func (u *Update) Start() {
 
 // HandleReply implements Operation.
 func (u *Update) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
+	if !u.committing {
+		u.recordReservations(slot, reply)
+	}
 	if u.proposal.nanos != 0 && !u.committing {
 		u.observeProposalReply(slot, tag, reply)
 	}
@@ -218,8 +232,13 @@ func (u *Update) advanceQuery() {
 		return
 	}
 	u.origin.recordServerTime(u.getTime())
+	if u.needsReread() {
+		u.end(protocol.ErrReplaced)
+		return
+	}
 	state, err := u.buildState()
-	if err != nil {
+	if err != nil || u.options.isQueryOnly {
+		u.state = state
 		u.end(err)
 		return
 	}

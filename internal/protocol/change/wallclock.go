@@ -55,17 +55,17 @@ type changeClock struct {
 	readings [protocol.SlotCount]uint64
 	// sampled holds the slots that have an entry among the first ones of readings, which are sorted.
 	sampled protocol.SlotSet
-	// reserved merges the reservations in the replies.
+	// reserved merges the Reservation.Write of the replies.
 	reserved      protocol.Reservation
 	tagWatermarks tagWatermarks
 }
 
 func (c *changeClock) recordClock(slot protocol.Slot, reply *protocol.Reply) {
 	if reply.Consensus != nil {
-		c.reserved.Merge(&reply.Consensus.Reserved)
+		c.reserved.MergeWrite(&reply.Consensus.Reserved.Write)
 	}
 	if c.origin.MayMeetUnreserved && !mutation.IsDisabled("an unreserved state counts as reserved") {
-		c.reserved.Merge(&protocol.Reservation{Write: protocol.StateID{Version: reply.State.ID.Version}, Update: reply.State.ID})
+		c.reserved.MergeWrite(&protocol.StateID{Version: reply.State.ID.Version})
 	}
 	c.tagWatermarks.recordReply(reply)
 	if reply.WallNanos != 0 && !c.sampled.Contains(slot) {

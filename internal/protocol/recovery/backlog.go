@@ -54,6 +54,8 @@ type repairPass struct {
 	// skippedAged says that the pass has left out a page with newer aged ones.
 	probeSequence uint64
 	skippedAged   bool
+	// isDeferring says that the pass skips the confirmed keys that any server can examine, and ignoresDeferral that it never does.
+	isDeferring, ignoresDeferral bool
 
 	// hasUnlisted says that an abandoned fragment waits for its drop.
 	hasUnlisted bool
@@ -110,6 +112,8 @@ type repairState struct {
 	isSupplied bool
 	summary    BacklogSummary
 
+	deferral deferral
+	waiting  waitingPrefix
 	changing changingCheck
 	join     joinCheck
 	clean    cleanCheck
@@ -146,11 +150,11 @@ func (r *Recovery) continueRepair(p *protocol.Partition) error {
 // listRepairPage omits the records with only work that any server can do, from where none of that is due. Every server
 // has the keys that one has missed, and would otherwise read them in each pass.
 func (r *Recovery) listRepairPage(p *protocol.Partition) (records []protocol.Record, more bool, _ error) {
-	s, pass := &r.repair, &r.repair.pass
+	pass := &r.repair.pass
 	dueSequence := pass.probeSequence
 	if pass.hasProbed {
 		dueSequence = pass.sharedSequence
-		if s.peers.ready != protocol.AllSlots && !r.examinesWhileDegraded(p) {
+		if pass.isDeferring || !r.examinesConfirmedKeys(p) {
 			dueSequence = 0
 		}
 	}
@@ -158,17 +162,17 @@ func (r *Recovery) listRepairPage(p *protocol.Partition) (records []protocol.Rec
 		return r.host.ListBacklog(pass.after, repairPageSize)
 	}
 	pass.skippedAged = pass.skippedAged || !pass.hasProbed && pass.after < pass.agedSequence
-	return r.host.ListUnsettled(p.Slot, pass.after, repairPageSize)
+	return r.listOwnWork(p, pass.after)
 }
 
 // beginPass starts behind the keys that have been examined, unless a retry is due. A backlog that
 // only waits for a server therefore costs a probe, whatever its size.
 func (r *Recovery) beginPass(p *protocol.Partition) error {
 	s := &r.repair
-	s.pass = repairPass{agedSequence: r.host.FindSequence(r.timing.GetDeadlineWait())}
+	agedSequence := r.host.FindSequence(r.timing.GetDeadlineWait())
 	// Every server lists the keys that one has missed. All probing at once would connect all to all.
 	turn := time.Duration(r.getTurn(p)) * r.timing.GetRecoveryInterval()
-	s.pass.probeSequence = r.host.FindSequence(r.timing.GetDeadlineWait() + turn)
+	probeSequence := r.host.FindSequence(r.timing.GetDeadlineWait() + turn)
 	feedEnd := r.host.GetPosition().Sequence
 	oldest, _, err := r.host.ListBacklog(0, 1)
 	if err != nil {
@@ -179,12 +183,15 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 	if len(oldest) > 0 {
 		start = min(oldest[0].Sequence-1, feedEnd)
 	}
+	r.observeBacklogStart(start)
+	s.pass = repairPass{agedSequence: agedSequence, probeSequence: probeSequence}
 	s.isWaiting = s.isWaiting && len(oldest) > 0 && start < max(s.examinedAged, s.adoptedSequence)
 	if s.isWaiting {
 		if err := r.probePeers(p); err != nil {
 			return err
 		}
 	}
+	r.resumeDeferredKeys(p)
 	// Peers that come and go during an outage, as under overload, get no more than the usual retries.
 	startsOver := !s.isWaiting || s.peersChanged && s.peers.ready == protocol.AllSlots
 	s.pass.isActive, s.pass.isRetry = true, startsOver || s.isRetryDue || r.host.Now().Uptime >= s.nextRetry
@@ -197,6 +204,9 @@ func (r *Recovery) beginPass(p *protocol.Partition) error {
 		s.peersChanged, s.examinedShared, s.beforeAbsence = false, 0, nil
 	}
 	s.rewindToAbsence()
+	if s.isWaiting {
+		r.updateDeferral(p, 0)
+	}
 	if !s.pass.isRetry {
 		s.pass.after = min(s.examinedAged, s.examinedShared)
 	}
@@ -235,7 +245,7 @@ func (r *Recovery) endPass(p *protocol.Partition) {
 		if s.changing.incompleteCount == 0 {
 			s.outageStart = 0
 		}
-	} else if !pass.isRetry || s.peers.ready != protocol.AllSlots && !pass.repeatedQueries {
+	} else if !pass.isRetry || pass.isDeferring || s.peers.ready != protocol.AllSlots && !pass.repeatedQueries {
 		// The pass has not queried the keys that earlier ones counted.
 		for count, objects := range s.summary.ByFragments {
 			pass.summary.ByFragments[count] = max(pass.summary.ByFragments[count], objects)
@@ -286,7 +296,7 @@ func (r *Recovery) probePeers(p *protocol.Partition) error {
 		r.updatePeers(p, probes)
 	}
 	if !s.pass.hasProbed {
-		stagger := time.Duration(min(r.getRank(p), maxStaggerRank)) * r.timing.GetRecoveryInterval()
+		stagger := r.getStagger(p)
 		if s.peers.reachable != s.peers.voters {
 			stagger += catchUpDeadlines * r.timing.Deadline
 		}
@@ -367,6 +377,11 @@ func (r *Recovery) getRank(p *protocol.Partition) (rank int) {
 	return rank
 }
 
+// getStagger returns how long this server lets the ready servers before it go first.
+func (r *Recovery) getStagger(p *protocol.Partition) time.Duration {
+	return time.Duration(min(r.getRank(p), maxStaggerRank)) * r.timing.GetRecoveryInterval()
+}
+
 // recordNeeds is what a record says about itself, before any peer is asked.
 type recordNeeds struct {
 	isAged, needsRebuild, hasExpiredFragments bool
@@ -393,6 +408,7 @@ func (r *Recovery) repairPage(p *protocol.Partition, records []protocol.Record) 
 	if err := r.probePeers(p); err != nil {
 		return err
 	}
+	r.updateDeferral(p, records[0].Sequence-1)
 	r.resolveBallots(p, records, needs)
 	var due, withAgedMarker []*protocol.Record
 	for i := range records {
@@ -469,7 +485,12 @@ func (r *Recovery) isDue(p *protocol.Partition, record *protocol.Record, needs r
 		return false
 	}
 	isUnseen := record.Sequence > s.examinedShared
-	if s.peers.ready == protocol.AllSlots || record.Confirmed != record.State.ID {
+	switch {
+	case record.Confirmed != record.State.ID:
+		return isUnseen || pass.isRetry
+	case pass.isDeferring:
+		return false
+	case s.peers.ready == protocol.AllSlots:
 		return isUnseen || pass.isRetry
 	}
 	return isUnseen && r.examinesWhileDegraded(p)

@@ -33,6 +33,8 @@ func (h recentBacklogHost) ListUnsettled(_ protocol.Slot, after uint64, limit in
 	return h.ListBacklog(after, limit)
 }
 
+func (recentBacklogHost) HasLatePeer(*protocol.Assignment) bool { return false }
+
 func (recentBacklogHost) GetClusterVersion() format.Version { return format.Latest }
 
 func (h recentBacklogHost) GetPartition() *protocol.Partition {
@@ -59,6 +61,30 @@ func TestPassReadsNoSettledRecordThatIsNotDue(t *testing.T) {
 	}
 	require.True(t, NewRecovery(host, protocol.DefaultTiming, 0).Step().Rebuilding)
 	require.Equal(t, 2, *host.listedCount, "the oldest record, and the defective one")
+}
+
+//mutation:requires a pass skips only records that wait for other servers
+func TestPassesReadARecordWithAHandoffFragmentOnce(t *testing.T) {
+	const recordCount, defectiveIndex = 2 * repairPageSize, 2*repairPageSize - 10
+	host := recentBacklogHost{listedCount: new(int)}
+	for index := range recordCount {
+		record := protocol.Record{Sequence: uint64(index + 1), KeyState: protocol.KeyState{State: protocol.State{Marker: &protocol.Marker{}}}}
+		record.Fragments = []protocol.Fragment{{Index: 0}, {Index: 13}}
+		if index == defectiveIndex {
+			record.Fragments = nil
+		}
+		host.records = append(host.records, record)
+	}
+	r := NewRecovery(host, protocol.DefaultTiming, 0)
+	for _, expectedCount := range []int{recordCount, recordCount - defectiveIndex} {
+		*host.listedCount, r.repair.nextPass = 0, 0
+		progress := r.Step()
+		for r.repair.pass.isActive {
+			progress = r.Step()
+		}
+		require.True(t, progress.Rebuilding)
+		require.Equal(t, 1+expectedCount, *host.listedCount, "the oldest record is listed by itself too")
+	}
 }
 
 func TestOnlyServersThatWaitForOthersListTheirBacklogLessOften(t *testing.T) {

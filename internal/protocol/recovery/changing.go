@@ -66,7 +66,7 @@ func (r *Recovery) checkChangingKeys(p *protocol.Partition) error {
 		}
 		c.after, c.current, c.pending = r.host.FindSequence(agedAfter), nil, changingCounts{}
 		c.nextListing = now.Uptime + agedAfter + r.timing.GetRecoveryInterval()
-		if s.isWaiting && !r.examinesConfirmedKeys(p) {
+		if s.isWaiting && (!r.examinesConfirmedKeys(p) || r.waitsForLatePeer(p)) {
 			*c = changingCheck{nextListing: c.nextListing}
 			return nil
 		}
@@ -115,8 +115,8 @@ func (r *Recovery) repairChangingKeys(p *protocol.Partition, records []*protocol
 	if err := r.probePeers(p); err != nil {
 		return err
 	}
-	if !r.examinesConfirmedKeys(p) {
-		// No state can become complete without the slots that are not ready.
+	if !r.examinesConfirmedKeys(p) || r.waitsForLatePeer(p) {
+		// No state can become complete without the slots that are late or not ready.
 		counts.incompleteCount += len(records)
 		return nil
 	}

@@ -96,7 +96,9 @@ type faultyStore struct {
 	object.Store
 	// isCutOff fails all reads and writes, and losesResults fails each write after it has taken effect.
 	isCutOff, losesResults atomic.Bool
-	requestCount           atomic.Int64
+	// meetsUnfinishedWrites dates each conditional write as early as the store does beside an unfinished write of its key.
+	meetsUnfinishedWrites atomic.Bool
+	requestCount          atomic.Int64
 }
 
 func (s *faultyStore) Get(request object.GetRequest) (object.Object, error) {
@@ -111,6 +113,15 @@ func (s *faultyStore) Put(request object.PutRequest) (object.Info, error) {
 	s.requestCount.Add(1)
 	if s.isCutOff.Load() {
 		return object.Info{}, object.ErrUnavailable
+	}
+	if dateHeaders := request.DateHeaders; s.meetsUnfinishedWrites.Load() && request.Condition != nil {
+		request.DateHeaders = func(headers string, modification object.Modification) string {
+			date := modification.Time.Add(-15 * time.Second).UnixNano()
+			if getDate := request.Condition.GetDate; getDate != nil && request.Condition.Matches != nil {
+				date = max(date, min(getDate("").UnixNano(), modification.Time.UnixNano()))
+			}
+			return dateHeaders(headers, object.Modification{Time: time.Unix(0, date)})
+		}
 	}
 	info, err := s.Store.Put(request)
 	if err == nil && s.losesResults.Load() {

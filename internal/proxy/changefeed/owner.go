@@ -300,6 +300,8 @@ func (o *owner) storeCheckpoint(token string, condition *object.Condition) (*che
 		next.logs = append(next.logs, logBounds{log.feedID, log.deleted.Load(), log.first.Load(), log.next.Load()})
 	}
 	data := next.encode(o.service.Host.GetAssignment)
+	// A write that meets an unfinished one, such as a losing claim, would be dated up to 15 s early, and limitWatermark would apply that date.
+	condition.GetDate = func(string) time.Time { return time.Unix(0, int64(next.watermarkNanos)) }
 	info, err := o.service.Store.Put(object.PutRequest{
 		Key: object.FormatFeedCheckpointKey(o.index), Body: bytes.NewReader(data), Size: int64(len(data)), Condition: condition,
 		Finish: func(uint64) (string, error) { return token, nil }, DateHeaders: formatStoredTime,

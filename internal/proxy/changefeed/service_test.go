@@ -317,6 +317,14 @@ func TestOldestCursorOfABusyFeedOutlastsTheNextTrim(t *testing.T) {
 	})
 }
 
+func TestNewFeedHasNoLagBesideLosingClaims(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p, startTime := f.startProxy("a"), time.Now()
+		p.store.meetsUnfinishedWrites.Store(true)
+		require.WithinRange(t, f.enableFeed(p, "tiles", "F").GetWatermark(), startTime, time.Now())
+	})
+}
+
 func TestWatermarkRecoversFromAClockThatWasAhead(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p := f.startProxy("a")

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"weak"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/proxy/s3/cors"
 	"ecstore/internal/proxy/s3/policy"
@@ -95,8 +96,15 @@ func (s *Server) putBucketPolicy(r *request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := policy.Parse(r.bucketName, string(body)); err != nil {
+	parsed, err := policy.Parse(r.bucketName, string(body))
+	if err != nil {
 		return err
+	}
+	// A proxy of version 3 would discard the whole policy, and so refuse every anonymous read.
+	if parsed.NamesAction(policy.GetObjectVersionTagging) {
+		if err := s.config.Store.GetClusterVersion().Require(format.Version4, "a policy with s3:GetObjectVersionTagging"); err != nil {
+			return err
+		}
 	}
 	return s.updateBucketAccess(r, http.StatusNoContent, func(bucket *catalog.Bucket) { bucket.Policy = string(body) })
 }

@@ -27,6 +27,9 @@ func (s *Server) deleteObject(r *request) error {
 		return s.discardCurrentVersion(r)
 	}
 	result, err := s.deleteKey(r, r.key, r.versionID, r.condition)
+	if errors.Is(err, errDeleteMarkerIsCurrent) {
+		r.AddHeader(deleteMarkerHeader, "true")
+	}
 	if err != nil {
 		return err
 	}
@@ -41,7 +44,7 @@ func (s *Server) deleteKey(r *request, key string, id *object.HistoryID, conditi
 	case id != nil:
 		return s.deleteVersion(r, key, *id, condition)
 	case r.bucket.IsVersioned():
-		return s.writeDeleteMarker(r, key, condition)
+		return s.writeDeleteMarker(r, key, rejectDeleteMarker(condition))
 	case condition != nil:
 		return deletion{}, s.config.Store.DeleteIf(r.bucket.FormatKey(key), *condition, r)
 	}

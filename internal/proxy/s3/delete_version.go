@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -14,6 +15,8 @@ import (
 )
 
 var errVersioningUnfinished = s3err.ServiceUnavailable.Errorf("the versioning of the bucket is being turned on; retry, and repeat PutBucketVersioning if that has failed")
+
+var errDeleteMarkerIsCurrent = fmt.Errorf("%w: %w", object.ErrPreconditionFailed, s3err.PreconditionFailed.Errorf("the current version is a delete marker"))
 
 // deletion is the result of a deletion in a versioned bucket.
 type deletion struct {
@@ -51,6 +54,20 @@ func (s *Server) writeDeleteMarker(r *request, key string, condition *object.Con
 		err = s.retainBucket(r.bucket) // A delete marker keeps its bucket from being deleted.
 	}
 	return deletion{id: info.GetEnvelope().HistoryID, isDeleteMarker: true}, err
+}
+
+// rejectDeleteMarker makes the If-Match of a DELETE fail with 412 on a current delete marker, as on AWS. That of a PUT gets 404.
+// It returns any other condition, including nil, unchanged.
+func rejectDeleteMarker(condition *object.Condition) *object.Condition {
+	if condition == nil || condition.Matches == nil {
+		return condition
+	}
+	return &object.Condition{GetDate: condition.GetDate, Evaluate: func(current *object.Info) error {
+		if current != nil && current.IsHidden() {
+			return errDeleteMarkerIsCurrent
+		}
+		return condition.Check(current)
+	}}
 }
 
 // deleteVersion checks condition before the deletion, which suffices because the ETag of a version never changes.

@@ -38,3 +38,22 @@ func TestEveryRequestIsRefusedBelowClusterVersion3(t *testing.T) {
 	store.version.Store(uint32(format.Version3))
 	f.requireContent("a", []byte("tile"))
 }
+
+// A proxy of version 3 cannot parse a policy that names the action, even if it applies to no resource.
+func TestPolicyWithTheTagsOfVersionsRequiresClusterVersion4(t *testing.T) {
+	store := new(versionedStore)
+	store.version.Store(uint32(format.Version3))
+	f := newFixture(t, func(config *s3.Config) {
+		store.Store = config.Store
+		config.Store = store
+	})
+	for _, resource := range []string{"tiles/*", "tiles"} {
+		document := `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": ["s3:ListBucket", "s3:GetObjectVersionTagging"], "Resource": "arn:aws:s3:::` + resource + `"}}`
+		store.version.Store(uint32(format.Version3))
+		require.Contains(t, f.sendSigned("PUT", "/tiles?policy", document).body, "requires cluster_version=4")
+		f.requireError(404, "NoSuchBucketPolicy", f.sendSigned("GET", "/tiles?policy", ""))
+		store.version.Store(uint32(format.Version4))
+		f.requireStatus(204, f.sendSigned("PUT", "/tiles?policy", document))
+		f.requireStatus(204, f.sendSigned("DELETE", "/tiles?policy", ""))
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/s3api/versionapi"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/knownissue"
 )
@@ -127,15 +128,48 @@ func TestVersionsAreReadTaggedAndDeletedByID(t *testing.T) {
 	require.Equal(t, "a:2* a:1", f.listVersions("", 10))
 }
 
-// With 412, the history checker has to accept a deletion as the cause, and package restore has to read the key after a retry.
-func TestKnownIssueConditionalDeleteOfADeleteMarkerGets404(t *testing.T) {
+func TestListingAtATimeHasOnlyTheCurrentVersionAndThatOfTheTime(t *testing.T) {
 	f, _ := newVersioningFixture(t)
+	f.changeKey("PUT", "null", "1")
 	f.requireStatus(200, f.sendVersioning("Enabled"))
 	f.changeKey("PUT", "a", "1")
+	f.changeKey("PUT", "directory/a", "1")
+	f.changeKey("PUT", "kept", "1")
+	f.changeKey("PUT", "kept", "22")
+	id, err := versionapi.ParseID(f.changeKey("PUT", "a", "22"))
+	require.NoError(t, err)
+	f.changeKey("PUT", "a", "333")
 	f.changeKey("DELETE", "a", "")
-	response := f.sendSigned("DELETE", "/tiles/a", "", "If-Match: *")
+	f.changeKey("PUT", "new", "1")
+	f.changeKey("PUT", "null", "22")
+	query := "&x-ecstore-version-at=" + url.QueryEscape(versionapi.GetTime(id).Format(time.RFC3339Nano))
+	for _, pageSize := range []int{1, 3, 1000} {
+		require.Equal(t, "a:marker* a:2 directory/a:1* kept:2* new:1* null:2* null:1", f.listVersions(query, pageSize))
+	}
+	require.Equal(t, "a:marker* a:2 directory/ kept:2* new:1* null:2* null:1", f.listVersions(query+"&delimiter=/", 2))
+	require.Equal(t, "new:1* null:2* null:1", f.listVersions("&prefix=n&x-ecstore-version-at=0001-01-01T00:00:00Z", 10))
+	require.Equal(t, "new:1* null:2*", f.listVersions("&prefix=n&x-ecstore-version-at=9999-01-01T00:00:00Z", 10))
+	f.requireError(400, "InvalidArgument", f.sendSigned("GET", "/tiles?versions&x-ecstore-version-at=yesterday", ""))
+	f.requireError(400, "InvalidArgument", f.sendSigned("GET", "/tiles?versions&key-marker=a&version-id-marker=null"+query, ""))
+}
+
+func TestConditionalDeleteOfADeleteMarkerGets412(t *testing.T) {
+	f := newVersionedFixture(t)
+	f.requireError(404, "NoSuchKey", f.sendSigned("DELETE", "/tiles/a", "", "If-Match: *"))
+	etag := f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "1")).Header.Get("ETag")
+	require.Empty(t, f.requireStatus(412, f.sendSigned("DELETE", "/tiles/a", "", `If-Match: "other"`)).Header.Get("x-amz-delete-marker"))
+	f.changeKey("DELETE", "a", "", "If-Match: "+etag)
+	for _, value := range []string{"*", etag} {
+		response := f.sendSigned("DELETE", "/tiles/a", "", "If-Match: "+value)
+		f.requireError(412, "PreconditionFailed", response)
+		require.Equal(t, "true", response.Header.Get("x-amz-delete-marker"))
+	}
+	targets := []types.ObjectIdentifier{{Key: aws.String("a"), ETag: aws.String("*")}}
+	output, err := f.client.DeleteObjects(t.Context(), &awss3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{Objects: targets}})
+	require.NoError(t, err)
+	require.Len(t, output.Errors, 1)
+	require.Equal(t, "PreconditionFailed", *output.Errors[0].Code)
 	require.Equal(t, "a:marker* a:1", f.listVersions("", 10))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 412, response.StatusCode) })
 }
 
 func TestDeleteMarkers(t *testing.T) {

@@ -29,7 +29,9 @@ func TestProposalsSurviveTheirEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, scanReply.TagWatermark)
 
-	reader := NewReader(AppendPartition(nil, &protocol.Partition{Assignment: assignment, TagWatermark: 5}))
+	stored := AppendPartition(nil, &protocol.Partition{Assignment: assignment, TagWatermark: 5})
+	require.Equal(t, []byte{6, 5, 0, 0, 0, 0, 0, 0, 0}, stored[len(stored)-9:], "the disk has these bytes")
+	reader := NewReader(stored)
 	require.EqualValues(t, 5, reader.ReadPartition().TagWatermark)
 	require.NoError(t, reader.Finish())
 }

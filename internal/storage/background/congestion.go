@@ -32,7 +32,7 @@ func (c *congestionControl) recordScan(medianLatency time.Duration, now time.Tim
 	}
 	deadline := c.timing.Deadline
 	switch {
-	case medianLatency <= c.timing.GetReplyTimeout()/4:
+	case medianLatency <= c.timing.GetMaxPromptLatency():
 		c.delay -= c.delay / 8
 	case !now.Add(-medianLatency).Before(c.doubledAt):
 		c.delay, c.expiry, c.doubledAt = min(max(2*c.delay, deadline/20), 2*deadline), now.Add(4*deadline), now

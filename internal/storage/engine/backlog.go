@@ -21,9 +21,10 @@ const (
 	// Acknowledgements are also delayed while less than pacedSpareShare is unused and more than that is garbage, which a checkpoint
 	// or the end of a grace period is about to free.
 	pacedSpareShare = 1.0 / 3
-	// Large records leave smallReserveShare unused for small ones. New large fragments leave twice that, which is less than
+	// Large records leave smallReserveShare unused for small ones. New large fragments leave firstPieceReserveShare, which is less than
 	// spillShare and its garbage leave.
-	smallReserveShare = 1.0 / 16
+	smallReserveShare      = 1.0 / 16
+	firstPieceReserveShare = 2 * smallReserveShare
 
 	// maxBacklogDelay is a quarter of the default reply timeout, so that a delayed acknowledgement still counts.
 	maxBacklogDelay = 500 * time.Millisecond
@@ -77,7 +78,7 @@ func (s *Store) checkBacklog(o *operation) error {
 		if s.bulk.backlog.isFull.Load() {
 			return fmt.Errorf("%w: the records that have yet to move to the hard disk exceed share=%.3f of the flash quota", ErrOverloaded, maxBacklogShare)
 		}
-		reservedShare *= 2
+		reservedShare = firstPieceReserveShare
 	}
 	spareBytes := s.capacity.getUnclaimedBytes() - s.queue.getStatus().byteCount - int64(len(o.encoded))
 	if float64(spareBytes) < reservedShare*float64(s.capacity.disk.Load().capacityBytes) {

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +29,8 @@ const (
 	bulkGarbageShare = 0.5
 
 	// The next two constants are shares of the flash capacity. Above spillShare, small records move to the hard disk. The
-	// rest is for their garbage, and for the large records that have yet to move.
-	spillShare = 2.0 / 3
+	// rest is for their garbage, for the segments that wait for a checkpoint, and for the large records that have yet to move.
+	spillShare = 0.6
 	// Below promotionShare, small records move from the hard disk to flash.
 	promotionShare = 0.5
 
@@ -103,8 +105,16 @@ func (s *Store) wakeBulkCompactors() {
 	}
 }
 
-// moveRecords does one round of the mover, which fills about one group. It takes the large records of the oldest unsorted
-// flash segments, or else all records of the oldest segments if the flash is short of space.
+// moveKind selects the records of its victims that a round of the mover takes.
+type moveKind int
+
+const (
+	moveLarge moveKind = iota
+	moveLive
+	moveRetired
+)
+
+// moveRecords does one round of the mover, which fills at most about one group.
 func (b *bulkTier) moveRecords(now time.Duration) (hasProgressed, isWaiting bool) {
 	s, co := b.store, &b.mover
 	co.mutex.Lock()
@@ -114,11 +124,11 @@ func (b *bulkTier) moveRecords(now time.Duration) (hasProgressed, isWaiting bool
 	}
 	s.sealIfMissing(&co.output)
 	b.capacity.checkFreeSpace()
-	victims, isSpill := b.chooseMoverVictims(now)
+	victims, kind := b.chooseMoverVictims(now)
 	if len(victims) == 0 {
 		return false, false
 	}
-	c := compaction{store: s, slice: s.beginTimeSlice(), output: &co.output, takesOnlyMisplaced: !isSpill}
+	c := compaction{store: s, slice: s.beginTimeSlice(), output: &co.output, takesOnlyMisplaced: kind == moveLarge, copiesRetired: kind == moveRetired}
 	err := c.compactSegments(victims...)
 	b.movedBytes.Add(c.copiedBytes)
 	s.capacity.checkFreeSpace()
@@ -127,24 +137,52 @@ func (b *bulkTier) moveRecords(now time.Duration) (hasProgressed, isWaiting bool
 }
 
 // chooseMoverVictims returns nothing if the hard disk lacks the space for the copies and for its own compaction.
-func (b *bulkTier) chooseMoverVictims(now time.Duration) (victims []*segment, isSpill bool) {
+func (b *bulkTier) chooseMoverVictims(now time.Duration) (victims []*segment, kind moveKind) {
 	s := b.store
 	flash := &s.primary
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	victims = flash.findOldestSegments(flash.unsorted, now, bulkGroupBytes)
+	disk := flash.capacity.disk.Load()
+	spilledBytes := min(int64((disk.sortedShare-spillShare)*float64(disk.capacityBytes)), bulkGroupBytes)
+	// The small records come first, because the pacing of uploads keeps a backlog for as long as the hard disk limits them.
+	if spilledBytes > 0 {
+		victims, kind = flash.findOldestSegments(flash.segments, now, spilledBytes), moveLive
+	}
+	if len(victims) == 0 {
+		victims, kind = flash.findOldestSegments(flash.unsorted, now, bulkGroupBytes), moveLarge
+	}
+	if len(victims) == 0 {
+		victims, kind = flash.findExcessRetiredSegments(now), moveRetired
+	}
 	// A flash tier that stays short of its headroom has no space to compact, as after a reduction of its quota.
-	if disk := flash.capacity.disk.Load(); len(victims) == 0 && (disk.sortedShare > spillShare || disk.isLow && len(flash.empty) == 0) {
-		victims, isSpill = flash.findOldestSegments(flash.segments, now, 1), true
+	if len(victims) == 0 && disk.isLow && len(flash.empty) == 0 {
+		victims, kind = flash.findOldestSegments(flash.segments, now, 1), moveLive
 	}
 	spareBytes := b.capacity.getUnclaimedBytes()
 	for index, g := range victims {
-		spareBytes -= g.liveBytes
+		spareBytes -= g.getCopiedBytes(now, kind == moveRetired)
 		if spareBytes < 0 {
-			return victims[:index], isSpill
+			return victims[:index], kind
 		}
 	}
-	return victims, isSpill
+	return victims, kind
+}
+
+// findExcessRetiredSegments returns empty segments that wait for their grace period, if all of those take more space than is spare
+// for new large fragments. The overwrites of one grace period could otherwise fill a small quota. The latest expiries come first, because
+// their segments would stay longest. It requires Store.mutex.
+func (t *tier) findExcessRetiredSegments(now time.Duration) (segments []*segment) {
+	excessBytes := int64(firstPieceReserveShare*float64(t.capacity.disk.Load().capacityBytes)) - t.capacity.getUnclaimedBytes()
+	for g := range t.empty {
+		if g.readableUntil > now {
+			segments, excessBytes = append(segments, g), excessBytes+g.fileBytes
+		}
+	}
+	if excessBytes <= 0 {
+		return nil
+	}
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.readableUntil, a.readableUntil) })
+	return segments[:min(len(segments), maxVictimCount)]
 }
 
 // promoteRecords moves the small records of one unsorted bulk segment to flash, if that has space. It requires b.compactor.mutex.

@@ -111,15 +111,25 @@ func (t *tier) freeEmptySegments(now time.Duration) {
 	}
 }
 
-// addFreeFile requires Store.mutex. A file that one long group has made longer than two segments goes first, as one that is due for
+// addFreeFile requires Store.mutex. A file that one long group has made longer than getMaxRecycledBytes goes first, as one that is due for
 // deletion: a segment in it would count as garbage, and be compacted at once.
 func (t *tier) addFreeFile(file freeFile) {
-	if file.fileBytes <= 2*t.segmentBytes {
+	if file.fileBytes <= t.getMaxRecycledBytes() {
 		t.free = append(t.free, file)
 		return
 	}
 	file.freed = math.MinInt64
 	t.free = slices.Insert(t.free, 0, file)
+}
+
+// getMaxRecycledBytes bounds the files that are worth recycling. A recycled file never shrinks, and a small flash quota has segments
+// that a group often exceeds. The unused end of a flash file is therefore kept below the garbage of a victim, which is
+// victimShareFactor times busyGarbageShare.
+func (t *tier) getMaxRecycledBytes() int64 {
+	if t.isFlash() {
+		return t.segmentBytes + t.segmentBytes/8
+	}
+	return 2 * t.segmentBytes
 }
 
 // takeFreeFile returns the newest free file, so that a surplus grows old and is deleted. finishReuse must follow.

@@ -6,6 +6,7 @@ import (
 	"unique"
 
 	"ecstore/internal/base/codec"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskformat"
 	"ecstore/internal/storage/engine/diskio"
@@ -22,29 +23,42 @@ type usageCounter struct {
 	generation             generation
 }
 
-// objectUsage is a contribution to a usageCounter.
-type objectUsage struct{ objectCount, byteCount int64 }
+// objectUsage is a contribution to the usageCounter of a prefix, and to that of its promoted objects.
+type objectUsage struct{ objectCount, byteCount, promotedObjectCount, promotedByteCount int64 }
 
 // getObjectUsage takes a marker that may be nil.
 func getObjectUsage(marker *protocol.Marker) objectUsage {
 	if marker == nil || marker.Deleted || protocol.HasHiddenFlag(marker.Attributes) {
 		return objectUsage{}
 	}
-	return objectUsage{1, marker.Size}
+	if protocol.HasPromotedFlag(marker.Attributes) {
+		return objectUsage{1, marker.Size, 1, marker.Size}
+	}
+	return objectUsage{objectCount: 1, byteCount: marker.Size}
 }
 
 func (u objectUsage) subtract(other objectUsage) objectUsage {
-	return objectUsage{u.objectCount - other.objectCount, u.byteCount - other.byteCount}
+	return objectUsage{
+		u.objectCount - other.objectCount, u.byteCount - other.byteCount,
+		u.promotedObjectCount - other.promotedObjectCount, u.promotedByteCount - other.promotedByteCount,
+	}
 }
 
-// addUsage records a change of the marker of key. It requires Store.mutex, as do the next two functions.
+// addUsage records a change of the marker of key. It requires Store.mutex, as do the next three functions.
 func (s *Store) addUsage(p *partitionState, key string, delta objectUsage) {
 	if delta == (objectUsage{}) {
 		return
 	}
-	counter := p.getUsageCounter(key[:strings.IndexByte(key, '/')+1])
-	counter.objectCount += delta.objectCount
-	counter.byteCount += delta.byteCount
+	prefix := key[:strings.IndexByte(key, '/')+1]
+	s.addToCounter(p.getUsageCounter(prefix), delta.objectCount, delta.byteCount)
+	if delta.promotedObjectCount != 0 || delta.promotedByteCount != 0 {
+		s.addToCounter(p.getUsageCounter(object.PromotedNamespace+prefix), delta.promotedObjectCount, delta.promotedByteCount)
+	}
+}
+
+func (s *Store) addToCounter(counter *usageCounter, objectCount, byteCount int64) {
+	counter.objectCount += objectCount
+	counter.byteCount += byteCount
 	if counter.generation != s.checkpointer.dirty.generation {
 		counter.generation, s.checkpointer.dirty.usage = s.checkpointer.dirty.generation, append(s.checkpointer.dirty.usage, counter)
 	}
@@ -97,7 +111,8 @@ func (op *opener) loadUsage() error {
 }
 
 // VisitUsage calls visit with the number and the total size of the objects in partition, for each prefix that
-// ends with the first slash of their keys. It does no I/O. visit must not block or call the store.
+// ends with the first slash of their keys, and again for the promoted ones under object.PromotedNamespace. It does no I/O.
+// visit must not block or call the store.
 func (s *Store) VisitUsage(partition protocol.PartitionID, visit func(prefix string, objectCount, byteCount int64)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -27,6 +27,10 @@ const (
 	minQueryPollInterval = 8 * minSettlePollInterval
 	backlogPageSize      = 512
 	defectPageSize       = 32
+	// maxQueriedCount bounds the old records of a partition about which a report asks other servers.
+	maxQueriedCount = 64
+	// overdueDeadlines is the age by which even the last server in turn has examined a record.
+	overdueDeadlines = 4
 )
 
 // healthReporter answers wire.MessageHealth. It reads the backlog itself, so that a report does not
@@ -207,12 +211,42 @@ func (r *healthReporter) examineBacklog(slot *health.SlotReport, requestSequence
 	if slot.LacksFragments {
 		return false
 	}
-	oldest, err := listOldestUnsettled(w, 1)
-	if err == nil && (len(oldest) == 0 || oldest[0].Sequence > requestSequence) {
+	oldest, err := findOldestInDoubt(w, w.FindSequence(overdueDeadlines*r.Timing.Deadline), requestSequence)
+	if err == nil && oldest == nil {
 		slot.UnsettledKeyCount = 0
 		return false
 	}
-	return err == nil && oldest[0].Sequence > w.FindSequence(settleTimeout)
+	return err == nil && oldest.Sequence > w.FindSequence(settleTimeout)
+}
+
+// findOldestInDoubt returns the oldest unsettled record up to maxSequence, or nil. It leaves up to maxQueriedCount confirmed objects to
+// countChangingKeys, which asks the other slots. Two concurrent updates leave such a record, because neither confirms their merged state.
+// Repair would have settled one up to overdueSequence, so a lasting backlog costs a report only its first record.
+func findOldestInDoubt(w backlogLister, overdueSequence, maxSequence uint64) (*protocol.Record, error) {
+	var records []protocol.Record
+	for _, limit := range []int{1, maxQueriedCount + 1} {
+		var err error
+		if records, err = listOldestUnsettled(w, limit); err != nil {
+			return nil, err
+		}
+		for index := range records {
+			switch record := &records[index]; {
+			case record.Sequence > maxSequence:
+				return nil, nil
+			case record.Sequence <= overdueSequence || !isConfirmedObject(record):
+				return record, nil
+			}
+		}
+		if len(records) < limit {
+			return nil, nil
+		}
+	}
+	return &records[0], nil
+}
+
+// isConfirmedObject reports whether record shows no work for repair, except that no confirm has said that its state is complete.
+func isConfirmedObject(record *protocol.Record) bool {
+	return record.State.IsLive() && record.Confirmed == record.State.ID && len(record.Fragments) == 1
 }
 
 // mayHaveDefect advances the partition's cursor to the first defective record, or until deadline.

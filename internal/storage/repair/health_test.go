@@ -124,6 +124,65 @@ func testTagUpdateDuringAReportHidesNoMissingFragment(t *testing.T) {
 	require.Positive(t, countUnsettledKeys())
 }
 
+// The state that two concurrent updates leave is neither's own, so no confirm makes the records complete.
+func TestRacingUpdatesLeaveTheSlotSettled(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, testTiming)
+		c.putObject("tile", 200_000)
+		c.waitForRepair()
+		server := c.servers[0]
+		c.commitTags("tile", c.servers...)
+		c.applyMutation(server, "tile", protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: getState(t, server, "tile").State.ID})
+		require.False(t, getState(t, server, "tile").Complete)
+		countUnsettledKeys := func() int64 { return newHealthReporter(server.service).describeSlots()[0].UnsettledKeyCount }
+		c.servers[1].setIntercept(func(call rpc.Call, payload []byte) bool { return !isRepairFetch(call, payload) })
+		require.Zero(t, countUnsettledKeys())
+		require.False(t, getState(t, server, "tile").Complete)
+		c.dropFragment(c.servers[1], "tile")
+		require.Positive(t, countUnsettledKeys())
+	})
+}
+
+// countingLister is a backlog of confirmed objects with one fragment each, and with the sequences from 1 on.
+type countingLister struct{ listedCount int }
+
+func (l *countingLister) ListBacklog(after uint64, limit int) (records []protocol.Record, more bool, _ error) {
+	for index := range uint64(limit) {
+		state := protocol.KeyState{State: protocol.State{Marker: &protocol.Marker{}}, Fragments: []protocol.Fragment{{}}}
+		records = append(records, protocol.Record{Sequence: after + index + 1, KeyState: state})
+	}
+	l.listedCount += limit
+	return records, true, nil
+}
+
+func TestReportReadsOneRecordOfALastingBacklog(t *testing.T) {
+	for overdueSequence, expectedCount := range map[uint64]int{0: 1 + maxQueriedCount + 1, 1: 1} {
+		var lister countingLister
+		oldest, err := findOldestInDoubt(&lister, overdueSequence, 1000)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, oldest.Sequence)
+		require.Equal(t, expectedCount, lister.listedCount)
+	}
+}
+
+// Each overwrite of a hot versioned key can leave such an entry, so `repair status --wait` would never end.
+func TestEntryWhoseUpdatesHaveRacedCountsOnlyOnceRepairIsOverdue(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, testTiming)
+		key := object.FormatEntryKey("b/tile", protocol.HistoryID{Nanos: 1, Nonce: 1})
+		c.putObject(key, 200_000)
+		c.waitForRepair()
+		c.stop(c.servers[13]) // Repair cannot make the record complete now.
+		server := c.servers[0]
+		c.commitTags(key, server)
+		c.applyMutation(server, key, protocol.Mutation{Kind: protocol.MutationConfirm, Confirmed: getState(t, server, key).State.ID})
+		for start := time.Now(); time.Since(start) < testTiming.Deadline; time.Sleep(testTiming.GetRecoveryInterval()) {
+			require.Zero(t, server.service.countUnsettledKeys())
+		}
+		c.waitUntil(func(t require.TestingT) { require.Positive(t, server.service.countUnsettledKeys()) })
+	})
+}
+
 func TestFormerHolderReportsOnlyASlotThatItHasHeld(t *testing.T) {
 	for _, slot := range []protocol.Slot{0, 5} {
 		virtualtime.Run(t, fmt.Sprint("slot=", slot), func(t *testing.T) {

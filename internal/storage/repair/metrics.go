@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ecstore/internal/base/admin"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/recovery"
 	"ecstore/internal/storage/engine"
@@ -61,9 +62,14 @@ func (s *Service) countUnsettledKeys() (count int64) {
 			continue
 		}
 		overdue := w.FindSequence(s.Timing.GetRecoveryInterval())
+		entryOverdue := w.FindSequence(overdueDeadlines * s.Timing.Deadline)
 		hasUnsettledKey := func(limit int) bool {
 			records, err := listOldestUnsettled(w, limit)
 			return err != nil || slices.ContainsFunc(records, func(r protocol.Record) bool {
+				// Each overwrite of a hot versioned key can leave an entry whose updates have raced. Repair gets time to examine those.
+				if object.IsEntryKey(r.Key) && isConfirmedObject(&r) {
+					return r.Sequence <= entryOverdue || r.IsDefective(view.Slot)
+				}
 				return r.Sequence <= overdue || r.IsDefective(view.Slot)
 			})
 		}

@@ -140,6 +140,11 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	timeout := time.After(s.Timing.GetReplyTimeout())
 	var received []scanOutcome
 	latencies := make([]time.Duration, 0, protocol.SlotCount)
+	recordQuery := func(call *recovery.ScanCall, latency time.Duration) {
+		if call.Request.IsQuery() {
+			s.latePeers.recordQuery(call.Node, call.Reply, latency)
+		}
+	}
 	decodeReplies := func() {
 		for _, outcome := range received {
 			if len(outcome.payload) > minPacedReplyBytes && !calls[0].Request.IsProbe() {
@@ -147,6 +152,7 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 			}
 			call := &calls[outcome.index]
 			call.Reply = decodeScanReply(outcome.payload, outcome.err)
+			recordQuery(call, outcome.latency)
 			if call.Reply != nil {
 				latencies = append(latencies, outcome.latency)
 				if call.Reply.Readiness != nil {
@@ -167,9 +173,10 @@ func (h taskHost) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 				decodeReplies()
 			}
 		case <-timeout:
-			for _, node := range outstanding {
+			for i, node := range outstanding {
 				if node != nil {
 					node.MarkDown()
+					recordQuery(&calls[i], time.Since(start))
 				}
 			}
 			outstandingCount = 0

@@ -303,6 +303,17 @@ func testHandoffFragmentsAreCopiedHome(t *testing.T) {
 	c.checkObjects()
 }
 
+// findPlacements returns the fragments of the current version that the running holders of key have.
+func (c *testCluster) findPlacements(t require.TestingT, key string) (placements quorum.Placements) {
+	for slot, s := range c.getHolders(key) {
+		if s.server != nil {
+			state := getState(t, s, key)
+			placements[slot] = state.GetHeld(state.State.ID.Version.ID)
+		}
+	}
+	return placements
+}
+
 func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 	virtualtime.Test(t, testLongOutageRestoresSafetyWithHandoffs)
 }
@@ -310,17 +321,14 @@ func TestLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 func testLongOutageRestoresSafetyWithHandoffs(t *testing.T) {
 	c := startCluster(t, 1, protocol.Timing{Deadline: testTiming.Deadline / 2, ReclaimAge: time.Hour})
 	const key = "b/tile"
-	c.stop(c.servers[:2]...)
+	// The handoff fragments of two stopped servers would already survive two losses.
+	c.stop(c.servers[0])
 	c.putObject(key, 20_000)
-	c.stop(c.servers[2:4]...)
+	c.stop(c.servers[1:4]...)
+	initial := c.findPlacements(t, key)
+	require.False(t, initial.SurvivesTwoLosses())
 	c.waitUntil(func(t require.TestingT) {
-		var placements quorum.Placements
-		for slot, s := range c.getHolders(key) {
-			if s.server != nil {
-				state := getState(t, s, key)
-				placements[slot] = state.GetHeld(state.State.ID.Version.ID)
-			}
-		}
+		placements := c.findPlacements(t, key)
 		require.True(t, placements.SurvivesTwoLosses())
 	})
 	c.start(c.servers[:4]...)

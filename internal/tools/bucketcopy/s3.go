@@ -251,8 +251,8 @@ func editRequest(name string, edit func(*smithyhttp.Request) error) func(*s3.Opt
 	})
 }
 
-// addQuery returns an option that appends parameters to the query of a request.
-func addQuery(parameters url.Values) func(*s3.Options) {
+// AddQuery returns an option that appends parameters to the query of a request.
+func AddQuery(parameters url.Values) func(*s3.Options) {
 	return editRequest("AddQuery", func(request *smithyhttp.Request) error {
 		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+parameters.Encode(), "&")
 		return nil

@@ -16,7 +16,7 @@ const verifiedRangeLength = 16 << 20
 
 // requestVerification makes ecstore read a range from its storage servers, and answer without the bytes.
 // Other stores ignore the parameter, and send them.
-var requestVerification = addQuery(url.Values{"x-ecstore-verify": {"true"}})
+var requestVerification = AddQuery(url.Values{"x-ecstore-verify": {"true"}})
 
 // isReadable reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments.
 func (b *Bucket) isReadable(ctx context.Context, key string, size int64, timer *time.Timer) (bool, error) {

@@ -43,7 +43,7 @@ func (w destinationWrite) addCondition(options *s3.Options) {
 	if w.stamp.IsZero() {
 		requireETag(w.presentETag)(options)
 	} else {
-		addQuery(w.formatStampQuery())(options)
+		AddQuery(w.formatStampQuery())(options)
 	}
 }
 

@@ -553,25 +553,28 @@ func TestQueriesForLostVersionLeaveBudgetForItsSuccessor(t *testing.T) {
 	})
 }
 
-// leaveUnfinishedWriteBesideFormerHolders returns a PUT with one marker. The acknowledged version has 9 fragments.
-func (s *script) leaveUnfinishedWriteBesideFormerHolders() *clientRequest {
+// leaveUnfinishedWriteBesideFormerHolders returns a PUT with one marker. The acknowledged version has 9 fragments, without lostIndex.
+func (s *script) leaveUnfinishedWriteBesideFormerHolders(movedCount, lostIndex protocol.Slot) *clientRequest {
 	s.put()
-	s.loseFragments(only(5))
+	s.loseFragments(only(lostIndex))
 	v2 := s.interrupt(requestPut, allSlots, only(0))
 	s.loseFragments(span(6, 9))
-	s.moveLastSlots(7)
+	s.moveLastSlots(movedCount)
 	s.wait(2 * time.Second)
 	return v2
 }
 
-// Until the last former holder replies, this run equals one in which that has the tenth fragment of V1.
+// Until the last former holder replies, this run equals one in which that has the tenth fragment of V1. Four former holders leave
+// the requests for the write-back, but not those for their own fragments of V2.
 func TestSearchOnFormerHoldersLeavesPartOfWriteBackForRetry(t *testing.T) {
-	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
-		v2 := s.leaveUnfinishedWriteBesideFormerHolders()
-		s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
-		require.Equal(s.t, 1, s.counters[reasonSearchBudget])
-		s.requireState(s.begin(1, requestGet), v2, v2)
-	})
+	for _, c := range []struct{ movedCount, lostIndex protocol.Slot }{{4, 13}, {7, 5}} {
+		runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
+			v2 := s.leaveUnfinishedWriteBesideFormerHolders(c.movedCount, c.lostIndex)
+			s.requireOutcome(s.begin(1, requestGet), outcomeRefused)
+			require.Equal(s.t, 1, s.counters[reasonSearchBudget])
+			s.requireState(s.begin(1, requestGet), v2, v2)
+		})
+	}
 }
 
 func TestPauseLeavesNoTimeForSecondRound(t *testing.T) {

@@ -149,14 +149,6 @@ func (r *clientRequest) checkLanding() {
 	r.cluster.counters.addIf(hasHandoff, "write: handed off a fragment")
 }
 
-// findStored returns the intact indexes of version on the slot holders.
-func (c *cluster) findStored(k *key, version protocol.VersionID) (indexes protocol.SlotSet) {
-	for slot := range protocol.AllSlots.All() {
-		indexes |= c.findIntact(&c.getHolder(slot).records[k.index].KeyState, version)
-	}
-	return indexes
-}
-
 // checkWriteBack requires that sender, which began its work at started, spreads the marker of another's
 // uncommitted version only if 10 of its fragments were intact since then. Only while
 // the write was still landing just before may it count, as the writer does, a fragment that was lost

@@ -114,19 +114,24 @@ func TestAbortSucceedsBesideACompletionThatLoses(t *testing.T) {
 	})
 }
 
+// crashDuringCompletion runs a completion whose proxy crashes after it has claimed the upload, and before the object has a marker.
+func (s *script) crashDuringCompletion(isConditional bool) {
+	if !isConditional {
+		s.decideWithoutCommit()
+		return
+	}
+	prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
+	s.beginCreatingCompletion()
+	s.crashProxy(0)
+	prepares.discard()
+}
+
 //mutation:requires a resolution removes the attempts that had no effect
 func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
 	for _, isFormat2 := range []bool{false, true} {
 		for _, isConditional := range []bool{false, true} {
 			runUploadScript(t, func(s *script, u *upload) {
-				if isConditional {
-					prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
-					s.beginCreatingCompletion()
-					s.crashProxy(0)
-					prepares.discard()
-				} else {
-					s.decideWithoutCommit()
-				}
+				s.crashDuringCompletion(isConditional)
 				if isFormat2 {
 					s.storeClaimInFormat2()
 				}
@@ -143,10 +148,7 @@ func TestUploadReopensAfterItsProxyHasCrashed(t *testing.T) {
 //mutation:requires a resolution looks the successor of the base up
 func TestUploadReopensAfterACrashedCompletionHasLost(t *testing.T) {
 	runUploadScript(t, func(s *script, _ *upload) {
-		prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
-		s.beginCreatingCompletion()
-		s.crashProxy(0)
-		prepares.discard()
+		s.crashDuringCompletion(true)
 		winner := s.requireOutcome(s.beginIf(1, requestPut, nil), outcomeSuccess)
 		current := s.requireOutcome(s.beginIf(1, requestPut, winner), outcomeSuccess)
 		attempt, write := s.beginCompletionIf(1, current)
@@ -301,14 +303,7 @@ func (s *script) deleteOtherKey() *key {
 func TestInterruptedCompletionOutlivesTheTombstoneOfAnotherKey(t *testing.T) {
 	for _, isConditional := range []bool{false, true} {
 		runUploadScript(t, func(s *script, u *upload) {
-			if isConditional {
-				prepares := s.hold(ofKey(s.key, preparesTo(allSlots)))
-				s.beginCreatingCompletion()
-				s.crashProxy(0)
-				prepares.discard()
-			} else {
-				s.decideWithoutCommit()
-			}
+			s.crashDuringCompletion(isConditional)
 			other := s.deleteOtherKey()
 			s.enableRepair()
 			s.wait(10 * timing.ReclaimAge)

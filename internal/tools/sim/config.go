@@ -110,7 +110,7 @@ func drawConfig(random *rand.Rand) config {
 		hasDrift:       drawFlag(),
 		rotatesSlots:   drawFlag(),
 		cachesBytes:    drawFlag(),
-		spareVotes:     random.IntN(2),
+		spareVotes:     [...]int{0, 1, 3, protocol.SlotCount - protocol.VoteQuorum}[random.IntN(4)],
 		wrongHintRate:  drawOne(random, 0, 0.2, 1),
 		evictionRate:   drawOne(random, 0, 0.3, 1),
 

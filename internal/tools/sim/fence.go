@@ -16,6 +16,8 @@ const (
 
 const reasonFenced = "refusal: a conditional change has fenced a version that had reached too few servers, or too many"
 
+const counterCompletionReplacedFence = "conditional: a failed change followed a completion that had replaced its fence of version 3"
+
 // checkFence requires that no version is first taken as committed above an acknowledged conditional change that began
 // after it had failed.
 func (c *cluster) checkFence(k *key, version protocol.Version) {
@@ -32,6 +34,8 @@ func (c *cluster) checkFence(k *key, version protocol.Version) {
 		case later.condition == nil, later.outcome != outcomeSuccess, later.version.Compare(version) >= 0, !failed.hasEndedBefore(later):
 		case c.permitsFenceLimit && isFence(&later.sentID) && k.hasOverwriteAbove(version):
 			c.counters.add("conditional: the markers of an overwrite committed a change that version 3 had fenced")
+		case c.permitsFenceLimit && isFence(&later.sentID) && k.hasCompletionBetween(later, failed, version):
+			c.counters.add(counterCompletionReplacedFence)
 		default:
 			c.fail(CheckLinearizability, "%v replaces the acknowledged %v, which began after its end", failed, later)
 		}
@@ -43,6 +47,17 @@ func (k *key) hasOverwriteAbove(version protocol.Version) bool {
 	return slices.ContainsFunc(k.history, func(r *clientRequest) bool {
 		return r.condition == nil && r.isCommitSent && r.version.Compare(version) > 0
 	})
+}
+
+// hasCompletionBetween reports whether version, that of failed, replaces a completion instead of conditional. The completion must be
+// committed, sort between the two, have begun before the end of failed, and have a sender that had not ended when conditional began.
+func (k *key) hasCompletionBetween(conditional, failed *clientRequest, version protocol.Version) bool {
+	u := failed.cluster.upload
+	if u == nil || u.objectKey != k || u.write == nil || failed.hasEndedBefore(u.write) || u.write.hasEndedBefore(conditional) {
+		return false
+	}
+	return u.committed.Compare(conditional.version) > 0 && u.committed.Compare(version) < 0 &&
+		slices.ContainsFunc(u.commitSenders[u.committed], func(attempt *clientRequest) bool { return !attempt.hasEndedBefore(conditional) })
 }
 
 // isFence reports whether id is a conditional version of format 3, or has a write time from a repeated completion.

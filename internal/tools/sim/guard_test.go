@@ -64,16 +64,18 @@ func TestOverlappingUpdatesAfterAnAbandonedExpiryShareABallot(t *testing.T) {
 
 //mutation:requires an update resolves an open guard before its commit
 func TestTagsThatLoseToAnExpiryAreNeverReadable(t *testing.T) {
-	runScript(t, func(s *script) {
-		tombstones := s.hold(func(m *message) bool {
-			return commitsTo(allSlots)(m) && m.call.request.State.ID.Version != s.v1.version
-		})
-		expiry, update := s.beginExpiry(0), s.begin(1, requestUpdateTags)
-		s.requireData(s.v1)
-		tombstones.release()
-		s.requireOutcome(expiry, outcomeSuccess)
-		s.requireOutcome(update, outcomeNotFound)
+	runScript(t, requireExpiryHidesConcurrentTags)
+}
+
+func requireExpiryHidesConcurrentTags(s *script) {
+	tombstones := s.hold(func(m *message) bool {
+		return commitsTo(allSlots)(m) && m.call.request.State.ID.Version != s.v1.version
 	})
+	expiry, update := s.beginExpiry(0), s.begin(1, requestUpdateTags)
+	s.requireData(s.v1)
+	tombstones.release()
+	s.requireOutcome(expiry, outcomeSuccess)
+	s.requireOutcome(update, outcomeNotFound)
 }
 
 // observeReservation runs the first attempt of an expiry that meets a reserved update, and waits until the second is due.

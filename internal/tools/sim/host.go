@@ -180,10 +180,11 @@ func (h host) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 	if onScan := h.cluster.onScan; onScan != nil {
 		onScan(h.server)
 	}
-	isResolved, incarnation := make([]bool, len(calls)), h.incarnation
+	isResolved, incarnation, start := make([]bool, len(calls)), h.incarnation, h.getUptime()
 	resolve := func(index int, reply *protocol.ScanReply) {
 		if h.incarnation == incarnation && !isResolved[index] && group.pendingCount > 0 {
 			isResolved[index], calls[index].Reply = true, reply
+			h.recordScanLatency(&calls[index], h.getUptime()-start)
 			if isSufficient != nil && isSufficient() {
 				group.pendingCount = 1
 			}
@@ -202,6 +203,20 @@ func (h host) Scan(calls []recovery.ScanCall, isSufficient func() bool) {
 		}
 	})
 	group.waitForAll()
+}
+
+// recordScanLatency makes a peer late for a fixed time. The real driver also ends that by its checks.
+func (s *server) recordScanLatency(call *recovery.ScanCall, latency time.Duration) {
+	if call.Node != s.node && call.Request.IsQuery() && latency > timing.GetMaxPromptLatency() {
+		s.latePeer, s.latenessEnd = call.Node, s.getUptime()+4*timing.Deadline
+	}
+}
+
+func (h host) HasLatePeer(assignment *protocol.Assignment) bool {
+	_, isHolder := assignment.FindSlot(h.latePeer)
+	isLate := isHolder && h.getUptime() < h.latenessEnd
+	h.cluster.counters.addIf(isLate, "repair: deferred keys for a late peer")
+	return isLate
 }
 
 // sendScan calls resolve with each reply that arrives, or with nil for a refused connection.

@@ -33,7 +33,16 @@ func (e *executor) Execute(keyName string, build func(quorum.Route) quorum.Opera
 	d.onDone = group.markDone
 	d.start(operation)
 	group.waitForAll()
+	e.observeReread(d)
 	return operation.Err()
+}
+
+// observeReread follows the end of d. If the request now repeats its update, the checks apply to the repetition.
+func (e *executor) observeReread(d *driver) {
+	if r := e.request; d == r.driver && d.operation.Err() == protocol.ErrReplaced {
+		r.cluster.counters.add("update: read again after a displaced reservation")
+		e.observeDriver = r.attachDriver
+	}
 }
 
 func (e *executor) GetOrigin() change.Origin { return e.request.getOrigin() }

@@ -140,16 +140,7 @@ func TestUpdateReservesAgainForANewerVersion(t *testing.T) {
 
 //mutation:requires a guarded version takes no reservation in memory
 func TestProposedTagsThatLoseToAnExpiryAreNeverReadable(t *testing.T) {
-	runProposalScript(t, func(s *script) {
-		tombstones := s.hold(func(m *message) bool {
-			return commitsTo(allSlots)(m) && m.call.request.State.ID.Version != s.v1.version
-		})
-		expiry, update := s.beginExpiry(0), s.begin(1, requestUpdateTags)
-		s.requireData(s.v1)
-		tombstones.release()
-		s.requireOutcome(expiry, outcomeSuccess)
-		s.requireOutcome(update, outcomeNotFound)
-	})
+	runProposalScript(t, requireExpiryHidesConcurrentTags)
 }
 
 //mutation:requires a reply shows the tag reservation in memory

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -52,7 +53,24 @@ func TestKnownIssueTombstonesWaitForAStoppedServer(t *testing.T) {
 
 func TestKnownIssueSearchOnFormerHoldersExhaustsTheBudget(t *testing.T) {
 	runConfiguredScript(t, func(c *config) { c.spareCount = 7 }, func(s *script) {
-		s.leaveUnfinishedWriteBesideFormerHolders()
+		s.leaveUnfinishedWriteBesideFormerHolders(7, 5)
 		s.expectOtherOutcome(requestGet, outcomeSuccess, outcomeRefused)
+	})
+}
+
+func TestKnownIssueClockJumpLeavesATagWatermarkInTheFuture(t *testing.T) {
+	runProposalScript(t, func(s *script) {
+		keepsProposalAfterCrash := func(ceilingLead time.Duration) bool {
+			s.raiseTagCeilings(ceilingLead)
+			s.restart(allSlots)
+			s.waitForVoters(allSlots)
+			s.wait(time.Minute)
+			s.change(1, requestUpdateTags) // The proxy learns the clocks of the new boots.
+			s.wait(time.Second)
+			return s.change(1, requestUpdateTags).isProposalKept
+		}
+		require.True(s.t, keepsProposalAfterCrash(0))
+		isProposalKept := keepsProposalAfterCrash(time.Hour)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.True(t, isProposalKept) })
 	})
 }

@@ -62,7 +62,7 @@ func (c *cluster) checkRefusal(r *clientRequest) {
 		reason = reasonFaultInRead
 	case errors.Is(r.err, protocol.ErrDeadline) && (r.kind.isRead() || r.kind.isUpdate()) && r.driver.hasLostLatePing():
 		reason = reasonFaultInRead
-	case r.hasSpentBudgetOn((*call).isFirstToFormerHolder, spareRequestCount+1) && c.needsUnfinishedVersion(r, reachable):
+	case r.hasSpentBudgetOn((*call).isFirstToFormerHolder, c.countAffordableSearches(r, reachable)+1) && c.needsUnfinishedVersion(r, reachable):
 		reason = reasonSearchBudget
 	case r.hasSpentBudgetOn((*call).isProbe, 1) && c.needsUnfinishedVersion(r, reachable):
 		reason = reasonVerifyBudget
@@ -319,6 +319,29 @@ func (r *clientRequest) hasSpentBudgetOn(matches func(*call) bool, minCount int)
 
 func (call *call) isFirstToFormerHolder() bool {
 	return call.tag == 0 && call.slot >= protocol.SlotCount
+}
+
+// countAffordableSearches returns how many former holders r can ask for an older version, and still return the one that it has
+// written back. Its follow-ups then exceed 10 if former holders have fragments of that one too, because those take no write-back.
+func (c *cluster) countAffordableSearches(r *clientRequest, reachable protocol.SlotSet) int {
+	index := slices.IndexFunc(r.driver.calls, func(call *call) bool { return call.request.Kind == protocol.RequestCommit })
+	if index < 0 {
+		return spareRequestCount
+	}
+	version := r.driver.calls[index].request.State.ID.Version
+	followUpCount := commitQuorum - countHolders(c.buildViews(r, reachable, r.started), version)
+	var onSlots protocol.SlotSet
+	for _, state := range c.listSources(r, reachable&protocol.AllSlots, r.started) {
+		onSlots |= c.findIntact(state, version.ID)
+	}
+	maxIndexCount := 0
+	for _, state := range c.listSources(r, reachable&^protocol.AllSlots, r.started) {
+		maxIndexCount = max(maxIndexCount, (c.findIntact(state, version.ID) &^ onSlots).Count())
+	}
+	if missingCount := dataFragmentCount - onSlots.Count(); missingCount > 0 && maxIndexCount > 0 && r.needsFragments(version.ID) {
+		followUpCount += (missingCount + maxIndexCount - 1) / maxIndexCount
+	}
+	return min(spareRequestCount, maxReadRequests-protocol.SlotCount-followUpCount)
 }
 
 // needsUnfinishedVersion reports whether the oldest current version could not be read. Promise 4 covers that: only

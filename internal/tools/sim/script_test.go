@@ -351,8 +351,12 @@ func (s *script) findMarkers(r *clientRequest) protocol.SlotSet {
 	return s.findSlots(func(_ *server, state *protocol.KeyState) bool { return getRequestID(state.State.ID.Version.ID) == r.id })
 }
 
-func (s *script) findFragments(put *clientRequest) protocol.SlotSet {
-	return s.findStored(s.key, put.version.ID)
+// findFragments returns the intact indexes of put's version on the slot holders.
+func (s *script) findFragments(put *clientRequest) (indexes protocol.SlotSet) {
+	for slot := range protocol.AllSlots.All() {
+		indexes |= s.findIntact(&s.getHolder(slot).records[s.key.index].KeyState, put.version.ID)
+	}
+	return indexes
 }
 
 func (s *script) waitForVoters(slots protocol.SlotSet) {

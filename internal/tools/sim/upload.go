@@ -38,6 +38,8 @@ type upload struct {
 	unresolvedCount int
 	// publications holds the versions whose marker or proposal an attempt has sent, in that order.
 	publications []*publication
+	// commitSenders holds, by version, the unconditional attempts that have sent its marker.
+	commitSenders map[protocol.Version][]*clientRequest
 	// committed is the publication that a coordinator has taken as committed.
 	committed protocol.Version
 	// conditionalWrites holds the conditional attempts. Each stands for another list of parts.
@@ -47,7 +49,7 @@ type upload struct {
 }
 
 func (c *cluster) newUpload() *upload {
-	return &upload{cluster: c, objectKey: c.keys[0], recordKey: c.keys[1], partKey: c.keys[2]}
+	return &upload{cluster: c, objectKey: c.keys[0], recordKey: c.keys[1], partKey: c.keys[2], commitSenders: map[protocol.Version][]*clientRequest{}}
 }
 
 // drawRequest returns the next call of the upload, or nil if it has none. Clients repeat the calls that end it.
@@ -450,6 +452,9 @@ func (j *partJoiner) runWrite(options change.WriteOptions, linked *clientRequest
 			if request := &m.call.request; request.Kind == protocol.RequestCommit {
 				write.isCommitSent, write.version = true, request.State.ID.Version
 				j.recordPublication(write, write.version)
+				if senders := j.commitSenders[write.version]; !slices.Contains(senders, attempt) {
+					j.commitSenders[write.version] = append(senders, attempt)
+				}
 				if restoresFragments := options.Position.WallNanos == 0; !restoresFragments {
 					attempt.checkAge(&request.State.ID)
 				}

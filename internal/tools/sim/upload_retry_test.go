@@ -66,6 +66,26 @@ func TestFailedChangeReplacesNoRetryOfAPublishedCompletion(t *testing.T) {
 	}
 }
 
+// The retry at cluster version 4 replaces the fences that version 3 has stored, so it must not succeed.
+func TestRetriedCompletionThatReplacesAStoredFenceIsRefused(t *testing.T) {
+	runRetryScript(t, func(s *script, u *upload, kind requestKind) {
+		s.permitsFenceLimit = true
+		base := s.put()
+		s.decideWithoutCommit()
+		failed := s.interrupt(kind, allSlots, span(0, 3))
+		s.stop(span(0, 3))
+		s.wait(fenceWindow)
+		s.requireOutcome(s.beginIf(1, requestPut, base), outcomeSuccess)
+		s.upgrade = upgrade{startTime: s.now}
+		s.requireUnsettled(s.sendRequest(1, u.newCompletion(false)), "all 14 servers")
+		s.requireData(u.write)
+		s.restart(span(0, 3))
+		s.requireConvergence()
+		require.Equal(s.t, failed.version, s.key.committed)
+		require.Positive(s.t, s.counters[counterCompletionReplacedFence])
+	})
+}
+
 func TestRetriedCompletionCommitsOnlyAFailedChangeWithSixMarkers(t *testing.T) {
 	for _, holders := range []protocol.SlotSet{span(0, 4), span(0, 5)} {
 		runRetryScript(t, func(s *script, u *upload, kind requestKind) {

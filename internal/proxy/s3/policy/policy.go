@@ -18,7 +18,12 @@ const MaxSize = 20 << 10
 // Policy is a parsed policy. The zero Policy grants nothing.
 type Policy struct {
 	grants []grant
+	// namedActions includes those that apply to no resource of their statement.
+	namedActions Action
 }
+
+// NamesAction reports whether the document has the name of any of actions.
+func (p *Policy) NamesAction(actions Action) bool { return p.namedActions&actions != 0 }
 
 // grant allows actions on the subjects that match every condition.
 type grant struct {
@@ -98,6 +103,9 @@ func Parse(bucketName, document string) (*Policy, error) {
 			return nil, err
 		}
 		policy.grants = append(policy.grants, grants...)
+		for _, name := range statement.Action {
+			policy.namedActions |= actionsByName[strings.ToLower(name)]
+		}
 	}
 	return policy, nil
 }

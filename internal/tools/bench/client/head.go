@@ -17,7 +17,7 @@ const lengthChunked, lengthUntilClose = -1, -2
 // reader, so they are valid until the body is read. Of a repeated header they have the last value.
 type responseHead struct {
 	statusCode, contentLength                              int
-	closesConnection                                       bool
+	closesConnection, isDeleteMarker                       bool
 	contentType, contentRange, etag, tags, backendRequests []byte
 }
 
@@ -156,6 +156,8 @@ func (h *responseHead) parseHeader(line []byte, tagHeader string) (isValid bool)
 		h.tags = value
 	case matchesToken(name, backendRequestsHeader):
 		h.backendRequests = value
+	case matchesToken(name, "X-Amz-Delete-Marker"):
+		h.isDeleteMarker = matchesToken(value, "true")
 	case matchesToken(name, "Connection"):
 		h.closesConnection = !matchesToken(value, "keep-alive")
 	case matchesToken(name, "Transfer-Encoding"):

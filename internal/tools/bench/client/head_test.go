@@ -18,7 +18,7 @@ func TestHeadIsParsedOnlyOnceItIsComplete(t *testing.T) {
 	length, err := head.parseHead([]byte(text+"body\r\n\r\n"), "x-tag")
 	require.NoError(t, err)
 	require.Equal(t, len(text), length)
-	require.Equal(t, responseHead{206, 2, true, []byte("d"), []byte("c"), []byte(`"a"`), []byte("b"), nil}, head)
+	require.Equal(t, responseHead{206, 2, true, false, []byte("d"), []byte("c"), []byte(`"a"`), []byte("b"), nil}, head)
 }
 
 func TestHeadDecidesTheFramingOfTheBody(t *testing.T) {

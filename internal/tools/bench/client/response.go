@@ -42,7 +42,8 @@ func (s *Session) readResponse(operation *history.Operation) (int64, error) {
 		operation.BackendRequests = uint8(min(count, math.MaxUint8))
 	}
 	switch status := s.head.statusCode; {
-	case status == http.StatusNotFound && operation.Kind != history.Put && operation.Kind != history.PutIfAbsent:
+	case status == http.StatusNotFound && operation.Kind != history.Put && operation.Kind != history.PutIfAbsent,
+		status == http.StatusPreconditionFailed && operation.Kind == history.DeleteIfMatch && s.head.isDeleteMarker:
 		operation.Outcome = history.NotFound
 		return 0, s.readBody(io.Discard)
 	case status == http.StatusPreconditionFailed && operation.Kind.IsConditional():

@@ -1,0 +1,88 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol"
+)
+
+// newClockStepScript returns a script in which each tag update has an earlier clock than the previous one.
+func newClockStepScript(t *testing.T, versionCount int) script {
+	s := newScript(t, versionCount)
+	s.tagClockStep = time.Second
+	return s
+}
+
+func (s script) updateTags(v *version) {
+	s.runRequest(func(r *request) { r.updateTagsOf(&v.id) })
+	require.Equal(s.t, v.tags, s.findStored(v).ID.Metadata[protocol.RegisterTags])
+}
+
+// crashUpdate leaves the effect of an update of v whose proxy crashes directly after its first commit.
+func (s script) crashUpdate(v *version) {
+	s.runRequest(func(r *request) {
+		_, _, err := r.history.commitTags(&v.id, r.beginUpdate())
+		require.NoError(s.t, err)
+		r.recordEnd()
+	})
+}
+
+// The client leaves at each step of its update of the head. It then replaces the version, and updates that by its ID.
+//
+//mutation:requires an update checks its client before it merges its tags
+func TestAbandonedUpdateOfTheHeadReplacesNoLaterOneOfTheEntry(t *testing.T) {
+	visitSteps(func(stepIndex int) bool {
+		s := newClockStepScript(t, 1)
+		var abandoned *request
+		return s.interruptRequest(func(r *request) {
+			abandoned = r
+			r.updateTagsOf(nil)
+		}, stepIndex, func() {
+			abandoned.recordEnd()
+			s.runRequest((*request).putVersion)
+			s.updateTags(s.versions[0])
+		})
+	})
+}
+
+// Two writers archive one head. Only the second sees the tags of a failed update, and is paused at each step while the first succeeds.
+//
+//mutation:requires a writer merges only the tags of the current head
+func TestPausedWriterMergesNoFailedUpdateOverALaterOne(t *testing.T) {
+	visitSteps(func(stepIndex int) (isInterrupted bool) {
+		s := newClockStepScript(t, 1)
+		s.runRequest(func(first *request) {
+			writer := replacer{History: first.history}
+			require.NoError(t, writer.archiveHead())
+			s.crashUpdate(s.versions[0])
+			isInterrupted = s.interruptRequest(func(second *request) {
+				require.NoError(t, ignoreChange((&replacer{History: second.history}).archiveHead()))
+			}, stepIndex, func() {
+				require.NoError(t, first.writeIf("b/a", protocol.State{Marker: new(protocol.Marker)}, writer.buildCondition(), nil))
+				s.updateTags(s.versions[0])
+			})
+		})
+		return isInterrupted
+	})
+}
+
+// An update of the entry fails at each step of the promotion of its version.
+//
+//mutation:requires an update of a promoted head exceeds the tags of its entry
+func TestFailedUpdateOfTheEntryReplacesNoLaterOneOfThePromotedHead(t *testing.T) {
+	visitSteps(func(stepIndex int) bool {
+		s := newClockStepScript(t, 2)
+		promoted := s.versions[0]
+		s.crashDeletion(s.versions[1])
+		isInterrupted := s.interruptRequest(func(r *request) {
+			_, err := r.history.settle()
+			require.NoError(t, err)
+		}, stepIndex, func() { s.crashUpdate(promoted) })
+		s.updateTags(promoted)
+		s.runRequest((*request).putVersion)
+		return isInterrupted
+	})
+}

@@ -1,0 +1,76 @@
+package history
+
+import (
+	"cmp"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+)
+
+// maxConcurrentLookups bounds the searches among the entries of single keys that one page runs at once.
+const maxConcurrentLookups = 64
+
+// ListVersionsAt returns one page of the heads that request selects. A head whose ID is later than wallNanos is followed by the newest
+// version of its key whose ID is not, if there is one. Unlike that of ListVersions, its cost does not grow with the number of versions.
+// lister must be safe for concurrent use.
+func ListVersionsAt(lister Lister, request object.ListRequest, wallNanos uint64) (versions []Version, isTruncated bool, _ error) {
+	request.IncludesHidden = true
+	heads, err := lister.List(request)
+	if err != nil {
+		return nil, false, err
+	}
+	// A lookup costs as much as about ten entries of a range, so one page of the range comes first. It decides the keys with few versions.
+	request.Prefix, request.StartAfter, request.Limit = object.EntryNamespace+request.Prefix, "", max(2*len(heads.Entries), minEntryPageSize)
+	shared, limit := cursor{lister: lister, request: request}, protocol.HistoryID{Nanos: wallNanos + 1}
+	earlier := make([]*object.ListEntry, len(heads.Entries))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentLookups)
+	for index, head := range heads.Entries {
+		switch {
+		case head.IsPrefix || head.Info.GetEnvelope().HistoryID.Nanos <= wallNanos:
+		case shared.request.StartAfter == "" || shared.hasBuffered(object.FormatEntryKey(head.Key, protocol.HistoryID{})):
+			earlier[index], err = shared.findVersionBelow(head.Key, limit)
+		default:
+			single := cursor{lister: lister, request: request}
+			single.request.Prefix, single.request.Delimiter, single.request.Limit = object.FormatEntryPrefix(head.Key), "", 1
+			lookups.Go(func() (err error) {
+				earlier[index], err = single.findVersionBelow(head.Key, limit)
+				return err
+			})
+		}
+		if err != nil {
+			break
+		}
+	}
+	if err := cmp.Or(lookups.Wait(), err); err != nil {
+		return nil, false, err
+	}
+	for index, head := range heads.Entries {
+		versions = append(versions, Version{ListEntry: head, IsLatest: true})
+		if entry := earlier[index]; entry != nil {
+			versions = append(versions, Version{ListEntry: object.ListEntry{Key: head.Key, Info: entry.Info}})
+		}
+	}
+	return versions, heads.Truncated, nil
+}
+
+// hasBuffered reports whether c reaches key without a further page.
+func (c *cursor) hasBuffered(key string) bool {
+	return c.isExhausted || len(c.buffered) > 0 && c.buffered[len(c.buffered)-1].Key >= key
+}
+
+// findVersionBelow returns the entry of the newest version of headKey whose ID is below limit, or nil.
+func (c *cursor) findVersionBelow(headKey string, limit protocol.HistoryID) (*object.ListEntry, error) {
+	for prefix, startAfter := object.FormatEntryPrefix(headKey), object.FormatEntryKey(headKey, limit); ; c.popEntry() {
+		entry, err := c.peekEntry(startAfter)
+		if entry == nil || !strings.HasPrefix(entry.Key, prefix) {
+			return nil, err
+		} else if !entry.Info.GetEnvelope().IsDeletionRecord {
+			return entry, nil
+		}
+		c.request.Limit = maxEntryPageSize
+	}
+}
