@@ -65,5 +65,5 @@ func FuzzDecode(f *testing.F) {
 func TestMapOfAnUnknownFormatIsRefused(t *testing.T) {
 	body := []byte{byte(format.Latest + 1)}
 	_, err := Decode(binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
-	require.ErrorContains(t, err, "map format 5 is not supported: expected at most 4")
+	require.ErrorContains(t, err, "map format 6 is not supported: expected at most 5")
 }

@@ -167,7 +167,7 @@ func TestServerThatEchoesTheHelloIsRefused(t *testing.T) {
 
 func TestIncompatibleGreetingIsRefused(t *testing.T) {
 	for expected, encoded := range map[string][]byte{
-		"wire versions 5 to 6": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 5, MaxVersion: 6}),
+		"wire versions 6 to 7": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 6, MaxVersion: 7}),
 		"wire versions 1 to 2": appendValue(nil, greeting{Magic: wireMagic, MinVersion: 1, MaxVersion: 2}),
 		`starts with "HTTP"`:   []byte("HTTP/1.1 400 Bad Request\r\n\r\n"),
 	} {

@@ -33,8 +33,8 @@ type manifest struct {
 	ConditionalKeys []string
 	// CopyRunToken is that of the newest copy run, from version 4.
 	CopyRunToken string
-	// FeedCursor is stored as feedCursorName in the feed of the bucket, from version 4.
-	FeedCursor string
+	// FeedCursor is stored as feedCursorName in the feed of the bucket, from version 4. The archive of version 5 is the first with a state.
+	FeedCursor, FeedCursorState string
 	// Versioned exists from version 4.
 	Versioned *versionedManifest
 }

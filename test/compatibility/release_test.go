@@ -35,6 +35,7 @@ var releases = map[format.Version]struct{ commit, archivePath string }{
 	format.Version1: {"47b30e3d7c3eac551a52a2ca3efe6c4a2e60fa5a", "testdata/format-1.tar.gz"},
 	format.Version2: {"ebf5e02511716bcdc170e38c3badbf9e67404392", "testdata/format-2.tar.gz"},
 	format.Version3: {"ba600c44e1e1ea1878f89e9e2c0991d39ba044a3", "testdata/format-3e.tar.gz"},
+	format.Version4: {"2edddcdd6e83748193a929725a18d8cbb2a52bc6", "testdata/format-4.tar.gz"},
 }
 
 // upgrade is a running cluster that a release has started.

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/format"
-	"ecstore/internal/control/client"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/stamp"
@@ -90,23 +89,14 @@ func extractVersion4Archive(t *testing.T) (directory string) {
 	return directory
 }
 
-// Each partition lacks one of the 15 servers, so two of them have every key.
 func TestVersion4ArchiveHasItsElements(t *testing.T) {
-	directory, found := extractVersion4Archive(t), map[string]bool{}
-	for _, name := range []string{"storage-0", "storage-1"} {
-		findVersion4Elements(t, filepath.Join(directory, name, "store"), found)
-	}
-	require.Len(t, found, 15, "%v", found)
-}
-
-func findVersion4Elements(t *testing.T, storeDirectory string, found map[string]bool) {
-	disk, err := engine.Open(engine.Options{Directory: storeDirectory})
+	disk, err := engine.Open(engine.Options{Directory: filepath.Join(extractVersion4Archive(t), "storage-0", "store")})
 	require.NoError(t, err)
 	defer disk.Close()
 	require.Equal(t, format.Version4, disk.GetFormat())
-	require.NotEmpty(t, disk.GetRecord("tag_ceiling"))
 	iterator, err := disk.NewKeyIterator("")
 	require.NoError(t, err)
+	found := map[string]bool{}
 	for item, isFound := iterator.Next(); isFound; item, isFound = iterator.Next() {
 		id, consensus := &item.State.State.ID, item.State.Consensus
 		_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
@@ -114,9 +104,6 @@ func findVersion4Elements(t *testing.T, storeDirectory string, found map[string]
 			"stored time":     id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
 			"lineage":         dateWriter>>63 != 0,
 			"write watermark": consensus != nil && !consensus.WriteWatermark.IsZero(),
-			"stamped marker":  item.State.State.IsHidden() && item.State.State.GetEnvelope().Stamp != "",
-			"promoted":        item.State.State.GetEnvelope().IsPromoted,
-			"droppable":       item.State.State.GetEnvelope().HistoryID.Nonce&3 == 3,
 			"entry":           object.IsEntryKey(item.Key) && !item.State.State.IsHidden(),
 			"deletion record": item.State.State.GetEnvelope().IsDeletionRecord,
 		} {
@@ -128,18 +115,7 @@ func findVersion4Elements(t *testing.T, storeDirectory string, found map[string]
 		}
 	}
 	require.NoError(t, iterator.Close())
-}
-
-// A reader refuses a member that it does not know, so TestClusterServesEveryObject fails if one of these is renamed.
-func TestVersion4ArchiveHasItsCatalogMembers(t *testing.T) {
-	content, err := os.ReadFile(filepath.Join(extractVersion4Archive(t), "proxy-0", client.CacheFileName))
-	require.NoError(t, err)
-	for _, member := range []string{
-		"feed", "retention_seconds", "notifications", "is_implicit", "stamped_markers_until", "versioning", "interval_seconds",
-		"quota", "max_bytes", "max_objects", "reached", "no_delete", "no_delete_versions",
-	} {
-		require.Contains(t, string(content), `"`+member+`":`)
-	}
+	require.Len(t, found, 10, "%v", found)
 }
 
 func TestVersion4ArchiveHasRecordsInBothTiers(t *testing.T) {
@@ -204,7 +180,7 @@ func (g *generator) storeFeedCursor(cluster *devclustertest.Cluster) {
 	page, err := feed.ReadPage(g.t.Context(), "now", "", 0)
 	require.NoError(g.t, err)
 	require.NoError(g.t, feed.StoreCursorWithState(g.t.Context(), feedCursorName, page.Cursor, []byte(feedCursorState)))
-	g.FeedCursor = page.Cursor
+	g.FeedCursor, g.FeedCursorState = page.Cursor, feedCursorState
 }
 
 // requireFeed does not read from the stored cursor, because its events expire with the age of the archive.
@@ -213,7 +189,7 @@ func requireFeed(t *testing.T, cluster *devclustertest.Cluster, expected *manife
 	stored, err := feed.LoadStoredCursor(t.Context(), feedCursorName)
 	require.NoError(t, err)
 	require.Equal(t, expected.FeedCursor, stored.Cursor)
-	require.JSONEq(t, feedCursorState, string(stored.State))
+	require.Equal(t, expected.FeedCursorState, string(stored.State))
 	startTime := time.Now()
 	cluster.WaitUntil("the feed has resumed from its checkpoints", func() bool {
 		status, err := feed.GetStatus(t.Context())

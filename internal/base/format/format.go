@@ -16,8 +16,9 @@ const (
 	Version2
 	Version3
 	Version4
+	Version5
 	// Latest is the version of a new cluster.
-	Latest = Version4
+	Latest = Version5
 )
 
 // ErrUpgradePending means that a feature is unavailable until every process has been upgraded.

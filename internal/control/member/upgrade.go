@@ -24,7 +24,7 @@ import (
 
 // An upgrade has three steps. Once every process has registered and no old one sends requests, the required version rises, and servers
 // and control members refuse older clients. Once every server has made that durable, the cluster version rises to 3, at which the
-// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to 4. A cluster that
+// catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to the latest. A cluster that
 // had a version below 3 also waits for repair before that last step, as upgrade_repair.go explains.
 
 // runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
@@ -54,10 +54,10 @@ func (s *Server) runUpgrade(ctx context.Context) {
 	}
 }
 
-// blockOlderReleases keeps the releases of versions 1 to 3, which would admit old clients, from starting a member in
+// blockOlderReleases keeps the releases of versions 1 to 4, which would admit old clients, from starting a member in
 // directory. They check no version there, but exit if they cannot write their ca.pem.
 func blockOlderReleases(directory string) error {
-	for _, releasePath := range []string{"ca.pem", "3/ca.pem"} {
+	for _, releasePath := range []string{"ca.pem", "3/ca.pem", "4/ca.pem"} {
 		path := filepath.Join(directory, tlsDirectoryName, releasePath)
 		if info, err := os.Stat(path); err == nil && !info.IsDir() {
 			if err := os.Remove(path); err != nil {
@@ -102,11 +102,13 @@ func (u *upgrader) advanceUpgrade(ctx context.Context, status operator.UpgradeSt
 		return u.raiseClusterVersion(ctx, format.Version3)
 	case status.AwaitsRepair:
 		return u.checkRepair(ctx)
-	default:
+	case status.ClusterVersion < format.Version4:
 		if err := u.storeLogSnapshot(ctx); err != nil {
 			return fmt.Errorf("store a snapshot of the catalog on the storage servers: %w", err)
 		}
-		return u.raiseClusterVersion(ctx, format.Version4)
+		fallthrough
+	default:
+		return u.raiseClusterVersion(ctx, format.Latest)
 	}
 	return err
 }

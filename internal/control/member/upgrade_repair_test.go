@@ -66,7 +66,7 @@ func TestVersion4FollowsTheRepairOfVersion2(t *testing.T) {
 			for range 2 {
 				require.NoError(t, u.advanceUpgrade(t.Context(), c.getUpgradeStatus(), nil))
 			}
-			require.Equal(t, "3, upgrading to 4; waiting until repair has settled every partition, and until then a write needs all 14 servers of its key", c.getUpgradeStatus().String())
+			require.Equal(t, "3, upgrading to 5; waiting until repair has settled every partition, and until then a write needs all 14 servers of its key", c.getUpgradeStatus().String())
 
 			// The partitions are never settled at the same time.
 			reportUnsettledPartition(6)
@@ -74,7 +74,7 @@ func TestVersion4FollowsTheRepairOfVersion2(t *testing.T) {
 				require.NoError(t, u.checkRepair(t.Context()))
 				return !c.getUpgradeStatus().AwaitsRepair
 			})
-			waitUntil(t, "cluster_version=4", func() bool { return c.getUpgradeStatus().ClusterVersion == format.Version4 })
+			waitUntil(t, "the latest cluster version", func() bool { return c.getUpgradeStatus().ClusterVersion == format.Latest })
 		})
 	}
 }
@@ -105,5 +105,5 @@ func TestUpgradeFromVersion3AwaitsNoRepair(t *testing.T) {
 	c := startClusterAtVersion(t, format.Version3)
 	c.reportSettledSlots(func(report *health.SlotReport) { report.UnsettledKeyCount = 1 })
 	c.registerLastServer()
-	waitUntil(t, "cluster_version=4", func() bool { return c.getUpgradeStatus().ClusterVersion == format.Version4 })
+	waitUntil(t, "the latest cluster version", func() bool { return c.getUpgradeStatus().ClusterVersion == format.Latest })
 }

@@ -104,7 +104,7 @@ func TestVersion4FollowsTheSnapshotOfTheLog(t *testing.T) {
 	require.Equal(t, format.Version3, server.GetClusterVersion())
 
 	c.LostKey.Store("")
-	waitUntil(t, "cluster_version=4", func() bool { return server.GetClusterVersion() == format.Version4 })
+	waitUntil(t, "the latest cluster version", func() bool { return server.GetClusterVersion() == format.Latest })
 	require.NoError(t, c.Store.Delete(object.FormatLogKey(1), nil))
 	replayed := catalog.NewContents()
 	require.NoError(t, c.Log.UpdateContents(&replayed))

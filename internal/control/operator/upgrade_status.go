@@ -35,7 +35,7 @@ func (s UpgradeStatus) String() string {
 		text += ", and no request is served until then"
 	} else if s.AwaitsRepair {
 		text += "; waiting until repair has settled every partition, and until then a write needs all 14 servers of its key"
-	} else if s.RequiredVersion == format.Latest && len(s.AwaitedProcesses) == 0 {
+	} else if s.ClusterVersion < format.Version4 && s.RequiredVersion == format.Latest && len(s.AwaitedProcesses) == 0 {
 		text += "; waiting until the storage servers have stored a snapshot of the catalog"
 	}
 	if count := len(s.AwaitedProcesses); count > 0 {

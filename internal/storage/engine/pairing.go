@@ -124,7 +124,7 @@ func pairDirectories(options *Options) error {
 	case p.replacesFlash:
 		err = requestRebuild(p.flash, errors.New("the flash directory was replaced"))
 		if err == nil {
-			err = writeFormat(p.flash, format.Version4)
+			err = writeFormat(p.flash, max(options.InitialFormat, format.Version4))
 		}
 	}
 	if _, isReadOnly := options.FS.(diskio.ReadOnlyFS); err != nil || isReadOnly {

@@ -167,7 +167,7 @@ func TestDirectoryIsLockedAndVersioned(t *testing.T) {
 	require.ErrorContains(t, err, "lock")
 	require.NoError(t, s.Close())
 
-	require.NoError(t, s.root.WriteFile(formatFileName, "ecstore store format 5\n"))
+	require.NoError(t, s.root.WriteFile(formatFileName, "ecstore store format 6\n"))
 	_, err = Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
 	require.NoError(t, s.root.RemoveFile(formatFileName))
