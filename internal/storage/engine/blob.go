@@ -22,8 +22,8 @@ type blob struct {
 	referenceCount uint64
 	isFinished     bool
 	extents        []logrecord.Extent
-	// composition is the live record of a composed blob, from format 2 on.
-	composition protocol.Location
+	// endRecord is the live record that has finished the blob without adding a piece: its composition, or an empty last piece.
+	endRecord protocol.Location
 
 	// hasCorruptPiece is set only during a replay.
 	hasCorruptPiece bool
@@ -48,6 +48,9 @@ func (b *blob) hasGap() bool {
 	return slices.ContainsFunc(b.extents, func(e logrecord.Extent) bool { return e.Location == missingLocation })
 }
 
+// lacksBytes reports whether the record of a piece is lost or corrupt.
+func (b *blob) lacksBytes() bool { return b.hasCorruptPiece || b.hasGap() }
+
 // getStart returns the offset of the extent with the given index.
 func (b *blob) getStart(index int) int64 {
 	if index == 0 {
@@ -55,6 +58,9 @@ func (b *blob) getStart(index int) int64 {
 	}
 	return b.extents[index-1].End
 }
+
+// getLength returns that of the extent with the given index.
+func (b *blob) getLength(index int) int64 { return b.extents[index].End - b.getStart(index) }
 
 // findExtent returns the index of the extent that contains offset, or len(b.extents).
 func (b *blob) findExtent(offset int64) int {
@@ -171,7 +177,10 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 		if o.PieceOffset != 0 || s.releases[b.id].count != 0 {
 			s.setRelease(b.id, release{})
 		}
-		b.isFinished, o.Mutation.Fragment.IsDamaged = true, b.hasCorruptPiece || b.hasGap()
+		if len(o.Data) == 0 {
+			s.keepEndRecord(b, o.Kind, o.location)
+		}
+		b.isFinished, o.Mutation.Fragment.IsDamaged = true, b.lacksBytes()
 		s.uploads.finish(&o.Record)
 		s.landFragment(o, b.id.GetLocation(), b.getSize(), now)
 	}
@@ -180,8 +189,8 @@ func (s *Store) appendPiece(o *operation, now time.Duration) error {
 
 // findRecord returns where b keeps the location of the piece or composition r, or nil.
 func (b *blob) findRecord(r *logrecord.Record) *protocol.Location {
-	if r.Kind == logrecord.KindComposition {
-		return &b.composition
+	if len(r.Data) == 0 {
+		return &b.endRecord
 	}
 	if index := b.findExtent(r.PieceOffset); index < len(b.extents) {
 		return &b.extents[index].Location
@@ -202,10 +211,10 @@ func (s *Store) moveBlobRecord(o *operation) {
 	}
 }
 
-// keepCompositionRecord keeps the record live, because a rebuild of the index needs it. Format 1 cannot move it.
-func (s *Store) keepCompositionRecord(b *blob, location protocol.Location) {
-	if s.GetFormat() >= format.Version2 {
-		b.composition = location
+// keepEndRecord keeps the record live, because a rebuild of the index needs it. Format 1 cannot move a composition, and format 4 an empty piece.
+func (s *Store) keepEndRecord(b *blob, kind logrecord.Kind, location protocol.Location) {
+	if s.GetFormat() >= format.Version5 || s.GetFormat() >= format.Version2 && kind == logrecord.KindComposition {
+		b.endRecord = location
 		s.space.addLiveRecord(location)
 	}
 }
@@ -217,12 +226,15 @@ func (s *Store) composeBlob(o *operation, now time.Duration) error {
 			return fmt.Errorf("%w: source blob=%016x is itself composed", ErrInvalid, uint64(child.id))
 		}
 	}
-	for _, child := range o.blobs {
+	b := &blob{id: o.BlobID, referenceCount: 1, isFinished: true, extents: o.Children}
+	for index, child := range o.blobs {
 		child.referenceCount++
+		// A replay may have lost any piece of a child, also its last.
+		child.appendGap(b.getLength(index))
+		o.Mutation.Fragment.IsDamaged = o.Mutation.Fragment.IsDamaged || child.lacksBytes()
 		s.checkpointer.markBlobDirty(child)
 	}
-	b := &blob{id: o.BlobID, referenceCount: 1, isFinished: true, extents: o.Children}
-	s.keepCompositionRecord(b, o.location)
+	s.keepEndRecord(b, o.Kind, o.location)
 	s.checkpointer.markBlobDirty(b)
 	o.Mutation.IsLink = true
 	s.landFragment(o, b.id.GetLocation(), b.getSize(), now)
@@ -245,7 +257,7 @@ func (s *Store) applyRelease(b *blob, now time.Duration) {
 			s.space.removeLiveRecord(e.Location)
 		}
 	}
-	s.space.removeLiveRecord(b.composition)
+	s.space.removeLiveRecord(b.endRecord)
 	b.extents = nil
 }
 

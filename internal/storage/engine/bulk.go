@@ -132,7 +132,10 @@ func (b *bulkTier) moveRecords(now time.Duration) (hasProgressed, isWaiting bool
 	err := c.compactSegments(victims...)
 	b.movedBytes.Add(c.copiedBytes)
 	s.capacity.checkFreeSpace()
-	s.compactor.wakeup.notify()
+	// The compactor wakes the mover in turn, which after a failure would retry without a delay.
+	if err == nil {
+		s.compactor.wakeup.notify()
+	}
 	return s.checkCompaction(err), true
 }
 

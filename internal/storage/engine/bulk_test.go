@@ -308,6 +308,25 @@ func TestFailingHardDiskLosesNoRecord(t *testing.T) {
 	require.False(t, s.GetStats().AreWritesFailing)
 }
 
+func TestFailingHardDiskIsRetriedOncePerPeriod(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	s := openStore(t, newFlashOptions(t, wrapHardDiskWrites(func() error {
+		if isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	isFailing.Store(true)
+	startTime := time.Now()
+	writeVersion(t, s, "large", 1, largeFragmentBytes)
+	require.NoError(t, s.requestSeal())
+	waitUntil(t, "a report of the failure", func() bool { return s.GetStats().AreWritesFailing })
+	time.Sleep(200 * time.Millisecond)
+	// Each attempt takes a counter, and the period is 1 s.
+	require.Less(t, float64(s.lastSegmentCounter.Load()), 20+4*time.Since(startTime).Seconds())
+}
+
 // limitedHardDisk reports a capacity for the data directory alone.
 type limitedHardDisk struct {
 	vfs.FS

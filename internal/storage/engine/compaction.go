@@ -205,13 +205,12 @@ func (c *compaction) flush() error {
 		return err
 	}
 	t.capacity.victimBytes.Store(max(t.capacity.victimBytes.Load()-int64(len(group)), 0))
-	s.mutex.Lock()
-	w.active.lastRecord = moves[len(moves)-1].destination
 	if c.isGroupUnsorted {
 		c.isGroupUnsorted = false
+		s.mutex.Lock()
 		s.space.setUnsorted(w.active, true)
+		s.mutex.Unlock()
 	}
-	s.mutex.Unlock()
 	var o operation
 	ahead := c.newLookahead()
 	for _, move := range moves {

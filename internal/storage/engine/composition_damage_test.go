@@ -24,7 +24,7 @@ func TestMissingCompositionRecordMarksItsFragment(t *testing.T) {
 	commitAndConfirm(t, s, "key", newCommit(2))
 	composed, err := s.copyBlob(logrecord.BlobID(findFragments(t, s, "key", 2)[0].Location.Segment))
 	require.NoError(t, err)
-	path := s.primary.getPath(composed.composition.Segment)
+	path := s.primary.getPath(composed.endRecord.Segment)
 	require.NoError(t, s.Close())
 	require.NoError(t, fileSystem.Remove(path))
 

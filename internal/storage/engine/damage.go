@@ -122,5 +122,5 @@ func (s *Store) copyBlob(id logrecord.BlobID) (blob, error) {
 	defer s.unpinBlob(b)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return blob{id: id, extents: slices.Clone(b.extents), composition: b.composition}, nil
+	return blob{id: id, isFinished: b.isFinished, extents: slices.Clone(b.extents), endRecord: b.endRecord}, nil
 }

@@ -26,19 +26,23 @@ func getStateTable(summary *statelog.Summary) byte {
 
 func appendBlob(buffer []byte, b *blob) []byte {
 	buffer = logrecord.AppendExtents(codec.AppendBool(codec.AppendUvarint(buffer, b.referenceCount), b.isFinished), b.extents)
-	if b.composition.Length != 0 {
-		buffer = logrecord.AppendLocation(buffer, b.composition)
+	if b.endRecord.Length != 0 {
+		buffer = logrecord.AppendLocation(buffer, b.endRecord)
 	}
 	return buffer
 }
 
 func decodeBlob(value []byte, b *blob) error {
 	reader := diskformat.NewReader(value)
-	b.referenceCount, b.isFinished, b.extents = reader.ReadUvarint(), reader.ReadBool(), logrecord.ReadExtents(&reader)
-	if reader.Len() != 0 {
-		b.composition = logrecord.ReadLocation(&reader)
-	}
+	readBlob(&reader, b)
 	return diskio.FinishDecoding(&reader, "blob")
+}
+
+func readBlob(reader *diskformat.Reader, b *blob) {
+	b.referenceCount, b.isFinished, b.extents = reader.ReadUvarint(), reader.ReadBool(), logrecord.ReadExtents(reader)
+	if reader.Len() != 0 {
+		b.endRecord = logrecord.ReadLocation(reader)
+	}
 }
 
 func appendPartition(buffer []byte, p *partitionState) []byte {

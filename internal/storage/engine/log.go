@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 
@@ -160,7 +161,12 @@ func (s *Store) ensureSegment(w *logWriter) error {
 
 // beginSegment prefers a free file, because overwriting allocated blocks needs no journal commit.
 func (s *Store) beginSegment(w *logWriter) error {
-	g := &segment{id: uint64(s.lastSegmentCounter.Add(1))<<32 | uint64(rand.Uint32()), isActive: true}
+	counter := s.lastSegmentCounter.Add(1)
+	// A replay would skip a segment whose counter has wrapped. The highest counter is that of logrecord.NoPredecessor.
+	if counter >= math.MaxUint32 {
+		return fmt.Errorf("segment_counter=%d is exhausted; replace the server", counter)
+	}
+	g := &segment{id: counter<<32 | uint64(rand.Uint32()), isActive: true}
 	if w.outputTier != nil {
 		g.tier, g.output = w.outputTier, w
 	} else {

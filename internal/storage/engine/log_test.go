@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -78,4 +79,14 @@ func TestOnlySmallGroupsAreFollowedByZeros(t *testing.T) {
 	countExtensions(50 << 10)
 	require.Zero(t, countExtensions(50<<10))
 	require.Greater(t, countExtensions(100), 50)
+}
+
+func TestSegmentCounterDoesNotWrap(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, newManualOptions(fileSystem))
+	s.lastSegmentCounter.Store(math.MaxUint32 - 2)
+	writeVersion(t, s, "key", 1, 100)
+	require.NoError(t, s.requestSeal())
+	require.ErrorContains(t, landInPieces(s, "key", 2, 100, 100), "is exhausted")
+	requireVersion(t, openStore(t, newManualOptions(cloneSynced(fileSystem))), "key", 1, 100)
 }

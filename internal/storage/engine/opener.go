@@ -157,7 +157,7 @@ func (op *opener) loadSegments() error {
 	for id := range s.segments.byID {
 		lastID = max(lastID, id)
 	}
-	s.lastSegmentCounter.Store(logrecord.GetSegmentCounter(lastID))
+	s.lastSegmentCounter.Store(uint64(logrecord.GetSegmentCounter(lastID)))
 	return nil
 }
 
@@ -182,7 +182,7 @@ func (op *opener) loadSegmentFiles(t *tier, indexed map[uint64]*segment) error {
 		s.space.registerSegment(g)
 		if g.liveBytes == 0 {
 			s.space.adjustLiveBytes(g, 0)
-		} else if g.fileBytes < g.liveBytes {
+		} else if g.fileBytes < g.getMinFileBytes() {
 			s.space.noteMissingSegment(g)
 		}
 	}

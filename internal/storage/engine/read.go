@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ecstore/internal/base/cpuload"
+	"ecstore/internal/erasure"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/logrecord"
 )
@@ -26,7 +27,7 @@ func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragm
 			extended, err = s.readSingleRecord(buffer, key, &current, true)
 			return err
 		}
-		return s.visitPieces(logrecord.BlobID(current.Location.Segment), func(data []byte) error {
+		return s.visitPieces(logrecord.BlobID(current.Location.Segment), current.Size, func(data []byte) error {
 			extended = append(extended, data...)
 			return nil
 		})
@@ -37,13 +38,28 @@ func (s *Store) ReadFragment(buffer []byte, key string, fragment *protocol.Fragm
 	return extended, nil
 }
 
-// VerifyFragment is ReadFragment without the bytes, in bounded memory.
+// VerifyFragment returns nil if a fragment is intact, which means that valid records cover its whole length. It takes bounded memory.
 func (s *Store) VerifyFragment(key string, fragment *protocol.Fragment) error {
-	if logrecord.IsBlobLocation(fragment.Location) {
-		return s.handleReadError(key, fragment, s.visitPieces(logrecord.BlobID(fragment.Location.Segment), func([]byte) error { return nil }))
+	if !logrecord.IsBlobLocation(fragment.Location) {
+		_, err := s.ReadFragment(nil, key, fragment)
+		return err
 	}
-	_, err := s.ReadFragment(nil, key, fragment)
-	return err
+	// A rebuild lands a blob that has lost its last pieces as a shorter, damaged one.
+	if fragment.IsDamaged {
+		state, err := s.GetState(key)
+		if err != nil {
+			return err
+		}
+		if !hasMarkerSize(&state.State, fragment.Version, fragment.Size) {
+			return fmt.Errorf("%w: no marker confirms size=%d of the damaged fragment", ErrCorrupt, fragment.Size)
+		}
+	}
+	return s.handleReadError(key, fragment, s.visitPieces(logrecord.BlobID(fragment.Location.Segment), fragment.Size, func([]byte) error { return nil }))
+}
+
+// hasMarkerSize reports whether state is that of version, and each of its fragments has size bytes.
+func hasMarkerSize(state *protocol.State, version protocol.VersionID, size int64) bool {
+	return state.IsLive() && state.ID.Version.ID == version && new(erasure.NewLayout(state.Marker)).GetFragmentSize() == size
 }
 
 // TryReadFragment is ReadFragment that returns ErrWouldBlock instead of waiting for the disk, and
@@ -140,14 +156,14 @@ type pinnedExtent struct {
 	segment *segment
 }
 
-// pinExtent returns the extent of the pinned blob b that contains offset, or io.EOF. Looking it up
-// and pinning its segment is atomic, so compaction cannot come in between.
+// pinExtent returns the extent of the pinned blob b that contains offset, or ErrCorrupt if its record is lost.
+// Looking it up and pinning its segment is atomic, so compaction cannot come in between.
 func (s *Store) pinExtent(b *blob, offset int64) (pinned pinnedExtent, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := b.findExtent(offset)
-	if index == len(b.extents) {
-		return pinned, io.EOF
+	if index == len(b.extents) || b.extents[index].Location == missingLocation {
+		return pinned, fmt.Errorf("%w: blob=%016x has no piece at offset=%d", ErrCorrupt, uint64(b.id), offset)
 	}
 	pinned.Extent, pinned.start = b.extents[index], b.getStart(index)
 	if !logrecord.IsBlobLocation(pinned.Location) {
@@ -156,21 +172,19 @@ func (s *Store) pinExtent(b *blob, offset int64) (pinned pinnedExtent, err error
 	return pinned, err
 }
 
-// visitPieces calls visit with the verified bytes of each piece of a blob, in order.
-func (s *Store) visitPieces(id logrecord.BlobID, visit func(data []byte) error) error {
+// visitPieces calls visit with the verified bytes of each piece of a blob of size bytes, in order.
+func (s *Store) visitPieces(id logrecord.BlobID, size int64, visit func(data []byte) error) error {
 	b, err := s.pinBlob(id)
 	if err != nil {
 		return err
 	}
 	defer s.unpinBlob(b)
-	for offset := int64(0); ; {
+	for offset := int64(0); offset < size; {
 		pinned, err := s.pinExtent(b, offset)
 		switch {
-		case err == io.EOF:
-			return nil
 		case err != nil:
 		case pinned.segment == nil:
-			err = s.visitPieces(pinned.GetBlobID(), visit)
+			err = s.visitPieces(pinned.GetBlobID(), pinned.End-pinned.start, visit)
 		default:
 			err = s.visitPiece(id, pinned, visit)
 		}
@@ -179,6 +193,7 @@ func (s *Store) visitPieces(id logrecord.BlobID, visit func(data []byte) error) 
 		}
 		offset = pinned.End
 	}
+	return nil
 }
 
 func (s *Store) visitPiece(id logrecord.BlobID, piece pinnedExtent, visit func(data []byte) error) error {

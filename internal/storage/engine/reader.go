@@ -81,11 +81,12 @@ func (r *FragmentReader) readRange(buffer []byte, offset int64) (count int, err 
 	switch {
 	case offset < 0:
 		return 0, fmt.Errorf("%w: offset=%d is negative", ErrInvalid, offset)
-	case r.blob != nil:
-		return r.store.readBlobRange(r.blob, buffer, offset)
-	case r.record.segment == nil:
+	case r.blob == nil && r.record.segment == nil:
 		return 0, fmt.Errorf("%w: the fragment reader is closed", ErrInvalid)
-	case offset < r.fragment.Size:
+	case offset >= r.fragment.Size:
+	case r.blob != nil:
+		count, err = r.store.readBlobRange(r.blob, buffer[:min(int64(len(buffer)), r.fragment.Size-offset)], offset)
+	default:
 		count, err = r.store.readRecordRange(r.record, buffer[:min(int64(len(buffer)), r.fragment.Size-offset)], offset)
 	}
 	if err == nil && count < len(buffer) {

@@ -230,10 +230,10 @@ func (op *opener) salvageCompactedSegments() error {
 // salvagedBlob collects the records of one blob while the index is rebuilt. Compaction leaves them
 // in any order, so blobs are assembled after the replay.
 type salvagedBlob struct {
-	// land is the latest valid record, without its bytes, and location where it is.
-	land     logrecord.Record
-	location protocol.Location
-	pieces   []salvagedPiece
+	// land is the latest valid record, without its bytes.
+	land      logrecord.Record
+	endRecord protocol.Location
+	pieces    []salvagedPiece
 	// size is that of the whole blob, if hasEnd.
 	size   int64
 	hasEnd bool
@@ -259,7 +259,7 @@ func (op *opener) salvageRecord(o *operation) {
 	if b.land.Kind == 0 || !o.isCorrupt {
 		// Only the last piece has the reservation.
 		reserved := b.land.Mutation.Fragment.Reserved.Max(o.Mutation.Fragment.Reserved)
-		b.land, b.location = o.Record, o.location
+		b.land = o.Record
 		b.land.Mutation.Fragment.Reserved = reserved
 		b.land.Key, b.land.Data = strings.Clone(o.Key), nil
 	}
@@ -269,7 +269,37 @@ func (op *opener) salvageRecord(o *operation) {
 	}
 	if !o.HasMore && !o.isCorrupt {
 		b.size, b.hasEnd = end, true
+		if len(o.Data) == 0 {
+			b.endRecord = o.location
+		}
 	}
+}
+
+// inferBlobEnds takes the size of a blob without its last record from a composition or from its marker. Before format 5,
+// compaction dropped that record if it was empty.
+func (op *opener) inferBlobEnds() error {
+	for _, b := range op.salvaged {
+		composed := blob{extents: b.land.Children}
+		for index, e := range composed.extents {
+			if child := op.salvaged[e.GetBlobID()]; child != nil && !child.hasEnd {
+				child.size, child.hasEnd = composed.getLength(index), true
+			}
+		}
+	}
+	for _, b := range op.salvaged {
+		if b.hasEnd || len(b.pieces) == 0 {
+			continue
+		}
+		state, err := op.store.GetState(b.land.Key)
+		if err != nil {
+			return err
+		}
+		size := slices.MaxFunc(b.pieces, func(x, y salvagedPiece) int { return cmp.Compare(x.End, y.End) }).End
+		if hasMarkerSize(&state.State, b.land.Mutation.Fragment.Version, size) {
+			b.size, b.hasEnd = size, true
+		}
+	}
+	return nil
 }
 
 // assembleBlob gives b its extents, with missingLocation for each gap.
@@ -307,6 +337,9 @@ func (op *opener) assembleBlob(b *salvagedBlob) {
 // landSalvagedBlobs lands the complete blobs, and then as damaged fragments the others that have any
 // bytes. Repair collects those that had been retired.
 func (op *opener) landSalvagedBlobs() error {
+	if err := op.inferBlobEnds(); err != nil {
+		return err
+	}
 	blobs := slices.Collect(maps.Values(op.salvaged))
 	for _, b := range blobs {
 		op.assembleBlob(b)
@@ -355,8 +388,8 @@ func (op *opener) referenceSalvagedBlob(b *salvagedBlob) {
 	if b.blob.referenceCount > 1 {
 		return
 	}
-	if b.land.Kind == logrecord.KindComposition {
-		s.keepCompositionRecord(b.blob, b.location)
+	if b.endRecord.Length != 0 {
+		s.keepEndRecord(b.blob, b.land.Kind, b.endRecord)
 	}
 	for _, e := range b.blob.extents {
 		if logrecord.IsBlobLocation(e.Location) {

@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
+	"ecstore/internal/storage/engine/diskformat"
 	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/indexdb"
 	"ecstore/internal/storage/engine/logrecord"
@@ -52,7 +53,7 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) error {
 			return err
 		}
 	}
-	lacksRecord, err := s.lacksCompositionRecord()
+	lacksRecord, err := s.hasIncompleteBlob()
 	if err != nil || len(c.suspects) == 0 && !lacksRecord {
 		return err
 	}
@@ -207,10 +208,10 @@ type scrubber struct {
 	suspects map[uint64]bool
 }
 
-// scrubFragment reads a fragment only if it has a record in a suspect.
+// scrubFragment reads a fragment only if it lacks a piece, or has a record in a suspect.
 func (c *scrubber) scrubFragment(item *Item, fragment *protocol.Fragment) error {
 	s := c.store
-	isSuspect, err := s.hasRecord(fragment.Location, func(record protocol.Location) bool { return c.suspects[record.Segment] })
+	isSuspect, err := s.hasRecord(fragment.Location, func(record protocol.Location) bool { return record == missingLocation || c.suspects[record.Segment] })
 	if err != nil {
 		return err
 	}
@@ -232,7 +233,7 @@ func (c *scrubber) verifyFragment(key string, fragment *protocol.Fragment) error
 	s := c.store
 	var readErr, paceErr error
 	if logrecord.IsBlobLocation(fragment.Location) {
-		readErr = s.visitPieces(logrecord.BlobID(fragment.Location.Segment), func(data []byte) error {
+		readErr = s.visitPieces(logrecord.BlobID(fragment.Location.Segment), fragment.Size, func(data []byte) error {
 			paceErr = c.pace(len(data))
 			return paceErr
 		})
@@ -248,27 +249,31 @@ func (c *scrubber) verifyFragment(key string, fragment *protocol.Fragment) error
 	return errors.Join(paceErr, s.watchdog.getFailure())
 }
 
-// lacksCompositionRecord reports whether restoreCompositionRecord has any work.
-func (s *Store) lacksCompositionRecord() (isLacking bool, _ error) {
-	if s.GetFormat() < format.Version2 {
-		return false, nil
+// hasIncompleteBlob reports whether a blob lacks a piece or its composition record, which no segment can show.
+func (s *Store) hasIncompleteBlob() (isFound bool, _ error) {
+	inspectBlob := func(b *blob) {
+		// The only reference of an upload has a pending release, so an unfinished blob with another has lost its end.
+		isFound = isFound || b.hasGap() || !b.isFinished && s.releases[b.id].count < b.referenceCount || b.lacksComposition() && s.GetFormat() >= format.Version2
 	}
 	// A blob leaves the memory only once the index has it, so this order misses none.
 	s.mutex.Lock()
 	for _, b := range s.blobs {
-		isLacking = isLacking || b.lacksComposition()
+		inspectBlob(b)
 	}
 	s.mutex.Unlock()
-	err := s.index.VisitTable(indexdb.TableBlob, func(_, value []byte) error {
-		var b blob
-		err := decodeBlob(value, &b)
-		isLacking = isLacking || b.lacksComposition()
-		return err
+	err := s.index.VisitNumericTable(indexdb.TableBlob, func(id uint64, value *diskformat.Reader) {
+		b := blob{id: logrecord.BlobID(id)}
+		readBlob(value, &b)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.blobs[b.id] == nil {
+			inspectBlob(&b)
+		}
 	})
-	return isLacking, err
+	return isFound, err
 }
 
-func (b *blob) lacksComposition() bool { return b.composition.Length == 0 && b.isComposed() }
+func (b *blob) lacksComposition() bool { return b.endRecord.Length == 0 && b.isComposed() }
 
 // restoreCompositionRecord logs a composition of format 1 again, because compaction discards its record.
 func (s *Store) restoreCompositionRecord(item *Item, fragment *protocol.Fragment) error {

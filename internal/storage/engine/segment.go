@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ecstore/internal/base/codec"
+	"ecstore/internal/base/format"
 	"ecstore/internal/protocol"
 	"ecstore/internal/storage/engine/diskio"
 	"ecstore/internal/storage/engine/indexdb"
@@ -43,7 +44,7 @@ type segment struct {
 	isActive  bool
 	// isUnsorted says that the segment may have live records that belong in the other tier. It is false if there is only one.
 	isUnsorted bool
-	// lastRecord is zero unless a compaction has written the segment.
+	// lastRecord is the last one that has been live. It is zero in a segment that a release before format 5 has written, except with a bulk tier.
 	lastRecord protocol.Location
 	// generation is that of the checkpoint that records the latest change.
 	generation generation
@@ -85,13 +86,18 @@ func (r *retiredBytes) getSum(now time.Duration) (byteCount int64) {
 
 func (g *segment) getPath() string { return g.tier.getPath(g.id) }
 
-// putSegment stores the live bytes of g, and with a bulk tier whether it is sorted and its last record. It requires Store.mutex.
+// getMinFileBytes returns a lower bound on the length of the intact file. It requires Store.mutex.
+func (g *segment) getMinFileBytes() int64 {
+	return max(g.liveBytes, int64(g.lastRecord.Offset)+int64(g.lastRecord.Length))
+}
+
+// putSegment stores the live bytes of g, whether it is sorted, and its last record. It requires Store.mutex.
 func (c *checkpoint) putSegment(g *segment) {
 	c.value = c.value[:0]
 	if g.liveBytes != 0 {
 		c.value = codec.AppendUvarint(c.value, uint64(g.liveBytes))
-		if g.tier.store.bulk != nil {
-			c.value = codec.AppendBool(c.value, !g.isUnsorted)
+		if s := g.tier.store; s.bulk != nil || s.GetFormat() >= format.Version5 {
+			c.value = codec.AppendBool(c.value, s.bulk != nil && !g.isUnsorted)
 			c.value = codec.AppendUvarint(codec.AppendUvarint(c.value, uint64(g.lastRecord.Offset)), uint64(g.lastRecord.Length))
 		}
 	}

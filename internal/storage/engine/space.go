@@ -45,6 +45,9 @@ func (a *spaceAccount) tryUnregisterSegment(g *segment) bool {
 func (a *spaceAccount) addLiveRecord(location protocol.Location) {
 	g := a.store.segments.byID[location.Segment]
 	g.tally.countRecord(location, true)
+	if location.Offset >= g.lastRecord.Offset {
+		g.lastRecord = location
+	}
 	a.adjustLiveBytes(g, int64(location.Length))
 }
 

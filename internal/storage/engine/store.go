@@ -62,7 +62,7 @@ type Store struct {
 	bulk *bulkTier
 
 	format             atomic.Uint32
-	lastSegmentCounter atomic.Uint32
+	lastSegmentCounter atomic.Uint64
 	lastBlobID         atomic.Uint64
 	counters           counters
 

@@ -157,6 +157,7 @@ func (w *watchdog) markIfMissing(item *Item, fragment *protocol.Fragment) error 
 }
 
 // hasRecord reports whether the fragment at location has a record for which isMatch, which is called under Store.mutex, is true.
+// A lost piece has missingLocation.
 func (s *Store) hasRecord(location protocol.Location, isMatch func(record protocol.Location) bool) (bool, error) {
 	if !logrecord.IsBlobLocation(location) {
 		s.mutex.Lock()
@@ -164,9 +165,12 @@ func (s *Store) hasRecord(location protocol.Location, isMatch func(record protoc
 		return isMatch(location), nil
 	}
 	b, err := s.copyBlob(logrecord.BlobID(location.Segment))
-	if b.composition.Length != 0 {
+	if b.endRecord.Length != 0 {
 		// Reads do not need this record, but a rebuild of the index does.
-		b.extents = append(b.extents, logrecord.Extent{Location: b.composition})
+		b.extents = append(b.extents, logrecord.Extent{Location: b.endRecord})
+	}
+	if !b.isFinished && len(b.extents) != 0 {
+		b.extents = append(b.extents, logrecord.Extent{Location: missingLocation})
 	}
 	for _, e := range b.extents {
 		if isFound, err := s.hasRecord(e.Location, isMatch); isFound || err != nil {
