@@ -126,7 +126,7 @@ func buildInfo(state *protocol.State) object.Info {
 	return object.Info{
 		Version: state.ID.Version.ID, Size: state.Marker.Size, Checksum: state.Marker.Checksum, Attributes: state.Marker.Attributes,
 		Headers: state.Values[protocol.RegisterHeaders], Tags: state.Values[protocol.RegisterTags], StoredTime: state.ID.GetStoredTime(),
-		TagTimestamp: state.ID.Metadata[protocol.RegisterTags],
+		TagTimestamp: state.ID.Metadata[protocol.RegisterTags], AgeOrigin: state.ID.GetAgeOrigin(),
 	}
 }
 

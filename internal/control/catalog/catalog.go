@@ -120,6 +120,8 @@ type Catalog interface {
 	GetClusterVersion() format.Version
 	GetAccessKey(ctx context.Context, id string) (*AccessKey, error)
 	GetBucket(ctx context.Context, name string) (*Bucket, error)
+	// GetBucketForExpiry is GetBucket that fails while the lifecycle rules may be outdated: without a lease, and during a restore.
+	GetBucketForExpiry(ctx context.Context, name string) (*Bucket, error)
 	ListBuckets(ctx context.Context) ([]*Bucket, error)
 	CreateBucket(ctx context.Context, bucket Bucket) error
 	// UpdateBucket applies update to a copy of the bucket and stores the result atomically. It returns

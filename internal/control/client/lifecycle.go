@@ -46,6 +46,19 @@ func (c *Client) WatchLifecycles(ctx context.Context, announce func(bucketName s
 	}
 }
 
+// GetBucketForExpiry implements catalog.Catalog.
+func (c *Client) GetBucketForExpiry(ctx context.Context, name string) (*catalog.Bucket, error) {
+	if !c.HasLease() {
+		return nil, ErrNoLease
+	}
+	bucket, err := c.GetBucket(ctx, name)
+	// A restore pauses membership before it replaces the catalog, so the settings are read last.
+	if c.GetSettings().MembershipPaused {
+		return nil, control.ErrMembershipPaused
+	}
+	return bucket, err
+}
+
 // RuleSource gives a storage server the lifecycle rules by which it may delete objects.
 type RuleSource struct {
 	*Client

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -142,9 +144,18 @@ func TestRestoredRulesApplyOnlyAfterTheResume(t *testing.T) {
 	source := client.RuleSource{Client: c.connect(t.TempDir(), false), GetLog: func() *mirror.Log { return c.Log }}
 	_, err := source.ReadCurrentBucket(ctx, "tiles")
 	require.ErrorIs(t, err, control.ErrMembershipPaused)
+	proxy := c.connect(t.TempDir(), true)
+	waitForProxyResult := func(expected error) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, err := proxy.GetBucketForExpiry(ctx, "tiles")
+			require.ErrorIs(t, err, expected)
+		}, time.Minute, 10*time.Millisecond)
+	}
+	waitForProxyResult(control.ErrMembershipPaused)
 	require.NoError(t, c.ResumeMembership(ctx, controltest.Credentials, true))
 	_, err = source.ReadCurrentBucket(ctx, "tiles")
 	require.NoError(t, err)
+	waitForProxyResult(nil)
 }
 
 func TestSecondControlPlaneOverwritesNoEntry(t *testing.T) {

@@ -72,7 +72,7 @@ func (f *fixture) commitState(key string, state protocol.State, holders, informe
 	delete(f.model, key)
 	if state.IsLive() {
 		marker := state.Marker
-		f.model[key] = object.Info{Version: state.ID.Version.ID, Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes, Headers: state.Values[0]}
+		f.model[key] = object.Info{Version: state.ID.Version.ID, Size: marker.Size, Checksum: marker.Checksum, Attributes: marker.Attributes, Headers: state.Values[0], AgeOrigin: state.ID.GetAgeOrigin()}
 	}
 }
 

@@ -27,6 +27,9 @@ type fixture struct {
 	*testing.T
 	*Service
 	bucket *catalog.Bucket
+	// versioning and stamp are those of putVersion.
+	versioning object.Versioning
+	stamp      string
 	// clockOffset is added to all wall clocks, because virtual days of idle servers would take long.
 	clockOffset atomic.Int64
 }
@@ -56,9 +59,11 @@ func (f *fixture) putVersion(key string, size int, tagQuery string) object.Histo
 	tags, err := metadata.ParseTaggingHeader(tagQuery)
 	require.NoError(f, err)
 	info, err := f.Store.Put(object.PutRequest{
-		Key: f.bucket.FormatKey(key), Body: strings.NewReader(strings.Repeat("x", size)), Size: int64(size), Tags: tags, Versioning: new(object.Versioning),
+		Key: f.bucket.FormatKey(key), Body: strings.NewReader(strings.Repeat("x", size)), Size: int64(size), Tags: tags, Versioning: new(f.versioning),
 		Headers: metadata.Headers{}.Encode(), DateHeaders: metadata.DateHeaders,
-		Finish: func(uint64) (string, error) { return object.Envelope{IsHidden: size == 0}.Wrap(""), nil },
+		Finish: func(uint64) (string, error) {
+			return object.Envelope{IsHidden: size == 0, Stamp: f.stamp}.Wrap(""), nil
+		},
 	})
 	require.NoError(f, err)
 	return info.GetEnvelope().HistoryID

@@ -16,22 +16,24 @@ type NoncurrentExpiration struct {
 	NewerNoncurrentVersions *int64
 }
 
-// NoncurrentVersion is what that action depends on.
-type NoncurrentVersion struct {
-	// Object.Written is when the version became noncurrent.
-	Object
-	// NewerCount counts the newer noncurrent versions of the key, delete markers included.
-	NewerCount int64
-}
-
-// IsNoncurrentExpired reports whether a rule has expired version at the time now.
-func (c *Configuration) IsNoncurrentExpired(version *NoncurrentVersion, now time.Time) bool {
-	return slices.ContainsFunc(c.Rules, func(rule Rule) bool {
+// FindRequiredNewerCount returns the fewest newer noncurrent versions, delete markers included, with which a rule has expired
+// the noncurrent version at the time now. version.Written is when it became noncurrent.
+func (c *Configuration) FindRequiredNewerCount(version *Object, now time.Time) (requiredCount int64, isSelected bool) {
+	for index := range c.Rules {
+		rule := &c.Rules[index]
 		action := rule.NoncurrentVersionExpiration
-		return action != nil && rule.matchesKey(version.Key) && rule.matchesContent(&version.Object) &&
-			(action.NoncurrentDays == nil || !now.Before(addDays(version.Written, *action.NoncurrentDays))) &&
-			(action.NewerNoncurrentVersions == nil || version.NewerCount >= *action.NewerNoncurrentVersions)
-	})
+		if action == nil || !rule.matchesKey(version.Key) || !rule.matchesContent(version) ||
+			action.NoncurrentDays != nil && now.Before(addDays(version.Written, *action.NoncurrentDays)) {
+			continue
+		}
+		if action.NewerNoncurrentVersions == nil {
+			return 0, true
+		}
+		if !isSelected || *action.NewerNoncurrentVersions < requiredCount {
+			requiredCount, isSelected = *action.NewerNoncurrentVersions, true
+		}
+	}
+	return requiredCount, isSelected
 }
 
 // IsDeleteMarkerExpired reports whether a rule has expired marker, the only version of its key, at the time now.

@@ -9,6 +9,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
+	"ecstore/internal/removal"
 	"ecstore/internal/storage/background"
 )
 
@@ -27,52 +28,62 @@ func (s *Service) deleteBatch(ctx context.Context, scan *bucketScan, batch []can
 	}
 }
 
-// deleteCandidates evaluates each candidate again, by rules that it reads after the candidate's state. A rule
-// therefore never deletes an object that was written or tagged after the removal of the rule.
+// deleteCandidates reads the rules after the states of batch. A rule therefore never deletes an object that was written or tagged
+// after the removal of the rule.
 func (s *Service) deleteCandidates(ctx context.Context, scan *bucketScan, batch []candidate) error {
+	if _, err := scan.ruleReader.ReadRules(ctx); err != nil {
+		return err
+	}
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
-	scan.rules.confirmed = time.Time{}
 	for index := range batch {
 		grant, err := s.Scheduler.Acquire(ctx, background.Task{Class: background.ClassExpiry})
 		if err != nil {
 			return err
 		}
-		for err == nil && !scan.rules.isCurrent() {
-			err = s.readRules(ctx, scan)
-		}
-		if err != nil {
+		// Without rules every further deletion would fail, so the turn ends.
+		if _, err := scan.ruleReader.GetRules(ctx); err != nil {
 			grant.Release()
 			return err
 		}
-		next, rules := &batch[index], &scan.rules
-		if !next.isStampedMarker && (next.storeKey != rules.keyPrefix+next.object.Key || !rules.IsExpired(&next.object, rules.now)) {
-			grant.Release()
-			continue
-		}
 		deletions.Go(func() {
 			defer grant.Release()
-			s.deleteCandidate(scan.name, next)
+			s.deleteCandidate(ctx, scan, &batch[index])
 		})
 	}
 	return nil
 }
 
+// isDue is removal.Request.IsDue.
+func (c *candidate) isDue(rules *removal.Rules, now time.Time) (bool, error) {
+	if c.isStampedMarker {
+		return removal.IsStampOutdated(c.state.GetAgeOrigin(), now), nil
+	}
+	return c.storeKey == rules.Bucket.FormatKey(c.object.Key) && rules.IsExpired(&c.object, now), nil
+}
+
 // deleteCandidate leaves a failure to the next pass.
-func (s *Service) deleteCandidate(bucketName string, c *candidate) {
-	isDeleted, err := s.Cluster.DeleteUnchanged(c.storeKey, c.state, c.reserved)
+func (s *Service) deleteCandidate(ctx context.Context, scan *bucketScan, c *candidate) {
+	permit := removal.NewPermit(ctx, removal.Request{StoreKey: c.storeKey, Rules: scan.ruleReader, ReadClock: s.Cluster.ReadClock, IsDue: c.isDue})
+	isDeleted, err := permit.IsDue()
+	if isDeleted {
+		isDeleted, err = s.Cluster.DeleteUnchanged(c.storeKey, c.state, c.reserved, permit)
+	}
+	outcome, err := permit.Finish(isDeleted, err)
 	switch refusal, isReserved := errors.AsType[*change.ReservedError](err); {
 	case isReserved && c.reserved == nil:
 		c.reserved = refusal.Updates
 	case c.isStampedMarker:
 		// No client can see the marker, so neither the audit log nor the metrics count it.
-	case err != nil:
-		s.recordFailure("deleting an expired object", err)
-		s.AuditLogger.Info("object expiry unconfirmed", "bucket", bucketName, "key", c.object.Key, "bytes", c.object.Size, "error", err)
-	case isDeleted:
-		s.AuditLogger.Info("object expired", "bucket", bucketName, "key", c.object.Key, "bytes", c.object.Size)
+	case outcome == removal.OutcomeRemoved:
+		s.AuditLogger.Info("object expired", "bucket", scan.name, "key", c.object.Key, "bytes", c.object.Size)
 		s.metrics.expiredCount.Add(1)
 		s.metrics.expiredBytes.Add(c.object.Size)
+	case outcome == removal.OutcomeUnconfirmed:
+		s.recordFailure("deleting an expired object", err)
+		s.AuditLogger.Info("object expiry unconfirmed", "bucket", scan.name, "key", c.object.Key, "bytes", c.object.Size, "error", err)
+	case err != nil && !errors.Is(err, errNoRules):
+		s.recordFailure("deleting an expired object", err)
 	default:
 		s.metrics.changedCount.Add(1)
 	}

@@ -1,10 +1,12 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
+	"ecstore/internal/removal"
 	"ecstore/internal/storage/background"
 	"ecstore/internal/storage/engine"
 )
@@ -45,10 +48,14 @@ type fixture struct {
 	bucket  catalog.Bucket
 	now     time.Time
 	owned   []bool
+	// keyTimes has the time of the servers of a key, if that differs from now.
+	keyTimes map[string]time.Time
 	// beforeRead, if not nil, is called with the number of a read of the bucket, and can fail it.
-	beforeRead    func(number int) error
-	readCount     int
+	beforeRead func(number int) error
+	readCount  int
+	// deletionDelay follows the probe of a deletion, and beforeProbe, if not nil, precedes it.
 	deletionDelay time.Duration
+	beforeProbe   func()
 	// reservedKey has the reservation of a failed update.
 	reservedKey string
 
@@ -78,8 +85,11 @@ func (f *fixture) restartService() {
 }
 
 func (*fixture) WatchLifecycles(context.Context, func(string)) {}
-func (f *fixture) ReadClock() (time.Time, error)               { return f.now, nil }
 func (f *fixture) FindOwnedPartitions(int64) []bool            { return f.owned }
+
+func (f *fixture) ReadClock(key string) (time.Time, error) {
+	return cmp.Or(f.keyTimes[key], f.now), nil
+}
 
 func (f *fixture) ReadCurrentBucket(context.Context, string) (_ *catalog.Bucket, err error) {
 	f.readCount++
@@ -89,9 +99,18 @@ func (f *fixture) ReadCurrentBucket(context.Context, string) (_ *catalog.Bucket,
 	return new(f.bucket), err
 }
 
-func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (bool, error) {
+func (f *fixture) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates, permit protocol.Client) (bool, error) {
 	if key == f.reservedKey && ended == nil {
 		return false, &change.ReservedError{Updates: new(change.ReservedUpdates)}
+	}
+	if f.beforeProbe != nil {
+		f.beforeProbe()
+	}
+	for !permit.PollProbe(new(time.Duration)) {
+		if permit.IsCanceled() {
+			return false, protocol.ErrAbandoned
+		}
+		runtime.Gosched()
 	}
 	time.Sleep(f.deletionDelay)
 	state, err := f.store.GetState(key)
@@ -211,7 +230,7 @@ func TestReservedKeyIsDeletedADeadlineLaterByCurrentRules(t *testing.T) {
 func TestRemovalOfTheRulesStopsASlowBatch(t *testing.T) {
 	f := newFixture(t, "")
 	f.putObjects(written, formatKeys("tiles:ID/", 100)...)
-	f.deletionDelay = ruleLifetime
+	f.deletionDelay = removal.RuleLifetime
 	f.beforeRead = func(number int) error {
 		if number > 2 {
 			f.bucket.Lifecycle = ""
@@ -254,4 +273,36 @@ func TestMarkersOfStampedDeletionsExpireAfterADayWithoutRules(t *testing.T) {
 	f.restartService()
 	f.runDueTurns()
 	require.Empty(t, f.service.scans, "the scans end at StampedMarkersUntil")
+}
+
+func TestClocksOfOtherPartitionsDeleteNothing(t *testing.T) {
+	f := newFixture(t, "")
+	f.bucket.StampedMarkersUntil = f.now.Add(day)
+	f.putObjects(written, "tiles:ID/due", "tiles:ID/new")
+	f.putMarkers(written, protocol.Marker{Attributes: protocol.Envelope{IsHidden: true, Stamp: "stamp"}.Wrap("")}, "tiles:ID/marker")
+	f.keyTimes = map[string]time.Time{"tiles:ID/new": written, "tiles:ID/marker": written}
+	f.runDueTurns()
+	require.Equal(t, []string{"tiles:ID/due"}, f.deleted)
+}
+
+func TestPausedDeletionChecksTheBucketAgain(t *testing.T) {
+	for name, change := range map[string]func(*catalog.Bucket){
+		"rules are removed":     func(bucket *catalog.Bucket) { bucket.Lifecycle = "" },
+		"versioning is enabled": func(bucket *catalog.Bucket) { bucket.Versioning.Status = catalog.VersioningEnabled },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			f.putObjects(written, "tiles:ID/a")
+			hasPaused := false
+			f.beforeProbe = func() {
+				change(&f.bucket)
+				time.Sleep(removal.RuleLifetime)
+				hasPaused = true
+			}
+			f.runDueTurns()
+			require.True(t, hasPaused)
+			require.Empty(t, f.deleted)
+			require.Zero(t, f.service.metrics.failureCount.Load())
+		})
+	}
 }

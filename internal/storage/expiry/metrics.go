@@ -39,6 +39,6 @@ func (s *Service) Collect(samples chan<- prometheus.Metric) {
 	emit(prometheus.CounterValue, "scanned_keys_total", m.scannedCount.Load(), "Keys whose state was compared with the rules.")
 	emit(prometheus.CounterValue, "expired_objects_total", m.expiredCount.Load(), "Objects that a rule has deleted.")
 	emit(prometheus.CounterValue, "expired_bytes_total", m.expiredBytes.Load(), "Total size of those objects.")
-	emit(prometheus.CounterValue, "changed_objects_total", m.changedCount.Load(), "Deletions that were skipped because the object had changed since the scan.")
+	emit(prometheus.CounterValue, "changed_objects_total", m.changedCount.Load(), "Deletions that were skipped because the object or the rules had changed since the scan, or the clocks of its own servers disagreed.")
 	emit(prometheus.CounterValue, "failures_total", m.failureCount.Load(), "Steps that failed and will be retried.")
 }

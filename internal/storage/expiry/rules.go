@@ -2,72 +2,66 @@ package expiry
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
 	"ecstore/internal/control/catalog"
-	"ecstore/internal/s3api/lifecycle"
+	"ecstore/internal/removal"
 )
 
-// ruleLifetime is how long after reading the rules a server may start a deletion by them.
-const ruleLifetime = 3 * time.Second
+// maxRuleAge is how long a server reuses the rules, whose read loads the control plane.
+const maxRuleAge = removal.RuleLifetime * 5 / 6
 
 var errNoRules = errors.New("the bucket has no lifecycle rules")
 
-// currentRules is the lifecycle configuration of a bucket, with the time by which to evaluate it.
-type currentRules struct {
-	*lifecycle.Configuration
-	document string
-	// keyPrefix precedes the S3 key in a store key.
-	keyPrefix string
-	// now is the servers' time. The local wall clock decides nothing.
-	now time.Time
-	// confirmed is the local time before the rules were read.
-	confirmed time.Time
-	// hasStampedMarkers says that any key of the bucket can have the hidden marker of a stamped deletion.
-	hasStampedMarkers bool
+// newRuleReader returns a reader that fails with errNoRules unless the named bucket exists and is unversioned.
+func (s *Service) newRuleReader(bucketName string) *removal.RuleReader {
+	return removal.NewRuleReader(func(ctx context.Context) (*catalog.Bucket, error) {
+		bucket, err := s.Catalog.ReadCurrentBucket(ctx, bucketName)
+		// The expiry of a versioned bucket has to copy bytes, so the proxies run it.
+		if errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && bucket.IsVersioned() {
+			return nil, errNoRules
+		}
+		return bucket, err
+	}, maxRuleAge)
 }
 
+// scanRules is the lifecycle configuration of a bucket, with the time by which a scan selects candidates.
+type scanRules struct {
+	*removal.Rules
+	// keyPrefix precedes the S3 key in a store key.
+	keyPrefix string
+	// now is the time of the servers of some partition.
+	now time.Time
+}
+
+// hasStampedMarkers reports whether any key of the bucket can have the hidden marker of a stamped deletion.
+func (r *scanRules) hasStampedMarkers() bool { return r.now.Before(r.Bucket.StampedMarkersUntil) }
+
 // listPrefixes returns the ordered prefixes of the keys that can expire.
-func (r *currentRules) listPrefixes() []string {
-	if r.hasStampedMarkers {
+func (r *scanRules) listPrefixes() []string {
+	if r.hasStampedMarkers() {
 		return []string{""}
 	}
 	return r.ListExpiringPrefixes(r.now)
 }
 
-// isCurrent also asks the wall clock, because the monotonic one stops while the machine is suspended.
-func (r *currentRules) isCurrent() bool {
-	return time.Since(r.confirmed) < ruleLifetime && time.Since(r.confirmed.Round(0)) < ruleLifetime
-}
-
-// readRules replaces scan.rules, or returns errNoRules. It reads the clock first, so that the wait for a
-// slow server does not use up ruleLifetime.
+// readRules replaces scan.rules, or fails with errNoRules.
 func (s *Service) readRules(ctx context.Context, scan *bucketScan) error {
-	now, clockError := s.Cluster.ReadClock()
-	started := time.Now()
-	bucket, err := s.Catalog.ReadCurrentBucket(ctx, scan.name)
-	switch {
-	case errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && bucket.Lifecycle == "" && !now.Before(bucket.StampedMarkersUntil):
+	rules, err := scan.ruleReader.GetRules(ctx)
+	if err != nil || rules == scan.rules.Rules {
+		return err
+	}
+	now, err := s.Cluster.ReadClock(rand.Text())
+	next := scanRules{rules, rules.Bucket.FormatKey(""), now}
+	if rules.Bucket.Lifecycle == "" && !next.hasStampedMarkers() {
 		return errNoRules
-	case err == nil && bucket.IsVersioned():
-		return errNoRules // Its expiry has to copy bytes, so the proxies run it.
-	case err != nil:
-		return fmt.Errorf("read the rules: %w", err)
-	case clockError != nil:
-		return fmt.Errorf("read the servers' clocks: %w", clockError)
+	} else if err != nil {
+		return fmt.Errorf("read the servers' clocks: %w", err)
 	}
-	configuration := scan.rules.Configuration
-	if bucket.Lifecycle == "" {
-		configuration = new(lifecycle.Configuration)
-	} else if bucket.Lifecycle != scan.rules.document {
-		if configuration, err = lifecycle.Parse(bucket.Lifecycle); err != nil {
-			return fmt.Errorf("parse the stored rules: %w", err)
-		}
-	}
-	keyPrefix := bucket.FormatKey("")
-	scan.hasNewRules = scan.hasNewRules || bucket.Lifecycle != scan.rules.document || keyPrefix != scan.rules.keyPrefix
-	scan.rules = currentRules{configuration, bucket.Lifecycle, keyPrefix, now, started, now.Before(bucket.StampedMarkersUntil)}
+	scan.hasNewRules = scan.hasNewRules || next.keyPrefix != scan.rules.keyPrefix || rules.Bucket.Lifecycle != scan.rules.Bucket.Lifecycle
+	scan.rules = next
 	return nil
 }

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
+	"ecstore/internal/removal"
 	"ecstore/internal/s3api/lifecycle"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/storage/background"
@@ -41,8 +41,9 @@ const (
 
 // bucketScan is the sequence of passes over one bucket. A pass consists of turns.
 type bucketScan struct {
-	name  string
-	rules currentRules
+	name       string
+	ruleReader *removal.RuleReader
+	rules      scanRules
 	// hasNewRules says that the rules have changed since the latest pass began.
 	hasNewRules bool
 	isRunning   bool
@@ -65,10 +66,8 @@ type candidate struct {
 
 // advanceScan runs one turn, and sets scan.nextTurn unless it fails.
 func (s *Service) advanceScan(ctx context.Context, scan *bucketScan) error {
-	if !scan.rules.isCurrent() {
-		if err := s.readRules(ctx, scan); err != nil {
-			return err
-		}
+	if err := s.readRules(ctx, scan); err != nil {
+		return err
 	}
 	if !scan.isRunning && !scan.hasNewRules && time.Now().Before(scan.nextPass) {
 		scan.nextTurn = scan.nextPass
@@ -153,11 +152,11 @@ func (s *Service) findCandidates(ctx context.Context, scan *bucketScan, cursor s
 }
 
 // appendIfExpired keeps an object whose tags cannot be decoded.
-func appendIfExpired(batch []candidate, rules *currentRules, item *engine.Item) []candidate {
+func appendIfExpired(batch []candidate, rules *scanRules, item *engine.Item) []candidate {
 	state := &item.State.State
 	// In a versioned bucket, the marker of a stamped deletion has an ID and is an ordinary delete marker.
 	if envelope := state.GetEnvelope(); envelope.IsHidden && envelope.Stamp != "" && envelope.HistoryID.IsZero() &&
-		rules.now.Sub(state.ID.GetAgeOrigin()) >= catalog.StampedMarkerLifetime {
+		removal.IsStampOutdated(state.ID.GetAgeOrigin(), rules.now) {
 		return append(batch, candidate{storeKey: item.Key, state: state.ID, isStampedMarker: true})
 	}
 	tags, err := metadata.DecodeTags(state.Values[protocol.RegisterTags])

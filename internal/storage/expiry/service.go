@@ -1,6 +1,6 @@
 // Package expiry deletes the objects that the lifecycle rules of their buckets have expired. Each storage
 // server scans its own index, for the partitions that it owns. A scan only proposes: the deletion is
-// conditional on the state that it has seen, so neither stale states nor several owners do harm.
+// conditional on the state that it has seen and needs a removal.Permit, so neither stale states nor several owners do harm.
 // docs/design/lifecycle.md gives the reasons.
 package expiry
 
@@ -31,13 +31,13 @@ type Catalog interface {
 
 // Cluster is the other storage servers. Each call ends by its own deadline.
 type Cluster interface {
-	// ReadClock returns a time that the clocks of most servers of some partition have reached.
-	ReadClock() (time.Time, error)
+	// ReadClock returns a time that the clocks of most servers of key have reached.
+	ReadClock(key string) (time.Time, error)
 	// FindOwnedPartitions returns, by partition, whether this server is the first voter from a slot that
 	// depends on the partition and on rotation.
 	FindOwnedPartitions(rotation int64) []bool
-	// DeleteUnchanged deletes key if its current state is expected. ended is change.Condition.EndedUpdates.
-	DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (isDeleted bool, _ error)
+	// DeleteUnchanged deletes key if its current state is expected and permit allows it. ended is change.Condition.EndedUpdates.
+	DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates, permit protocol.Client) (isDeleted bool, _ error)
 }
 
 // Config configures a Service. All fields are required.
@@ -118,7 +118,7 @@ func (s *Service) findNextScan() (next *bucketScan) {
 		if s.scans[name] == nil {
 			s.scans[name] = &bucketScan{name: name, completed: time.Now()}
 		}
-		s.scans[name].nextTurn, s.scans[name].rules.confirmed = time.Now(), time.Time{}
+		s.scans[name].nextTurn, s.scans[name].ruleReader = time.Now(), s.newRuleReader(name)
 	}
 	clear(s.announced)
 	var oldestCompletion *time.Time

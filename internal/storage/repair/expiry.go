@@ -30,12 +30,12 @@ func (s *Service) NewExpiry(catalog expiry.Catalog) *expiry.Service {
 // expiryCluster implements expiry.Cluster and change.Executor.
 type expiryCluster struct{ *Service }
 
-func (c expiryCluster) ReadClock() (time.Time, error) {
-	wallNanos, err := change.QueryReachedTime(c, rand.Text())
+func (c expiryCluster) ReadClock(key string) (time.Time, error) {
+	wallNanos, err := change.QueryReachedTime(c, key)
 	return time.Unix(0, int64(wallNanos)), err
 }
 
-func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates) (isDeleted bool, _ error) {
+func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, ended *change.ReservedUpdates, permit protocol.Client) (isDeleted bool, _ error) {
 	c.refreshSlowdown()
 	options := change.WriteOptions{Origin: c.GetOrigin(), Condition: &change.Condition{
 		DependsOnMetadata: true,
@@ -47,6 +47,7 @@ func (c expiryCluster) DeleteUnchanged(key string, expected protocol.StateID, en
 			return nil
 		},
 	}}
+	options.Origin.Client = permit
 	rand.Read(options.Version[:])
 	err := c.Execute(key, func(route quorum.Route) quorum.Operation { return change.NewConditionalChange(route, options) })
 	if errors.Is(err, protocol.ErrPreconditionFailed) {

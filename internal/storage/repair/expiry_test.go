@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
+	"ecstore/internal/removal"
 	"ecstore/internal/testutil/virtualtime"
 )
 
@@ -28,7 +31,7 @@ func testExpiryIgnoresTheFastClocksOfHalfOfTheServers(t *testing.T) {
 		}
 	}
 	c.waitUntil(func(t require.TestingT) {
-		now, err := expiryCluster{c.servers[0].service}.ReadClock()
+		now, err := expiryCluster{c.servers[0].service}.ReadClock("b/tile")
 		require.NoError(t, err)
 		assert.WithinDuration(c.t, time.Now(), now, time.Hour)
 	})
@@ -61,11 +64,31 @@ func testBallotOfAnExpiryHasDecisions(t *testing.T) {
 	holder := c.getHolders(key)[0]
 	expected := getState(t, holder, key).State.ID
 	c.waitUntil(func(t require.TestingT) {
-		_, err := expiryCluster{holder.service}.DeleteUnchanged(key, expected, nil)
+		_, err := expiryCluster{holder.service}.DeleteUnchanged(key, expected, nil, nil)
 		require.NoError(t, err)
 		consensus := getState(t, holder, key).Consensus
 		require.NotNil(t, consensus)
 		require.NotEmpty(t, consensus.Decisions)
+	})
+}
+
+func TestExpiryWithoutAPermitProposesNothing(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, testTiming)
+		const key = "b/kept"
+		c.putObject(key, 1)
+		c.waitForRepair()
+		holder := c.getHolders(key)[0]
+		cluster := expiryCluster{holder.service}
+		permit := removal.NewPermit(t.Context(), removal.Request{
+			StoreKey: key, ReadClock: cluster.ReadClock,
+			Rules: removal.NewRuleReader(func(context.Context) (*catalog.Bucket, error) { return nil, catalog.ErrNoSuchBucket }, 0),
+		})
+		outcome, err := permit.Finish(cluster.DeleteUnchanged(key, getState(t, holder, key).State.ID, nil, permit))
+		require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
+		require.Equal(t, removal.OutcomeKept, outcome)
+		c.waitForRepair()
+		c.checkObjects()
 	})
 }
 
@@ -88,12 +111,12 @@ func testSecondExpiryPassesTheReservationOfAFailedUpdate(t *testing.T) {
 	cluster := expiryCluster{holders[0].service}
 	var refusal *change.ReservedError
 	c.waitUntil(func(t require.TestingT) {
-		_, err := cluster.DeleteUnchanged(key, expected, nil)
+		_, err := cluster.DeleteUnchanged(key, expected, nil, nil)
 		require.ErrorAs(t, err, &refusal)
 	})
 	// Each attempt needs 14 promises, so one late reply refuses it.
 	c.waitUntil(func(t require.TestingT) {
-		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates)
+		_, err := cluster.DeleteUnchanged(key, expected, refusal.Updates, nil)
 		assert.NotErrorAs(c.t, err, new(*change.ReservedError))
 		if err != nil {
 			assert.ErrorAs(c.t, err, new(protocol.Refusal))

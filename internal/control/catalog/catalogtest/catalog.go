@@ -3,6 +3,7 @@ package catalogtest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -127,6 +128,14 @@ func (c *Catalog) WaitForReplicas(context.Context) error { return nil }
 
 // WaitForAllProxies implements catalog.Catalog.
 func (c *Catalog) WaitForAllProxies(context.Context) error { return nil }
+
+// GetBucketForExpiry implements catalog.Catalog.
+func (c *Catalog) GetBucketForExpiry(ctx context.Context, name string) (*catalog.Bucket, error) {
+	if !c.HasLease() {
+		return nil, errors.New("the catalog has no lease")
+	}
+	return c.GetBucket(ctx, name)
+}
 
 // HasLease implements catalog.Catalog.
 func (c *Catalog) HasLease() bool { return !c.IsDisconnected.Load() }

@@ -13,8 +13,6 @@ import (
 // DefaultExpiry is the recommended value of Expiry.Default.
 const DefaultExpiry = 7 * 24 * time.Hour
 
-var errNoLease = errors.New("the lifecycle rules may be outdated without the control plane")
-
 // Expiry decides when an unfinished upload is aborted. It is for one goroutine.
 type Expiry struct {
 	Catalog catalog.Catalog
@@ -30,11 +28,8 @@ type Expiry struct {
 
 // getAbortTime takes the store key of the object.
 func (e *Expiry) getAbortTime(ctx context.Context, storeKey string, initiated time.Time) (time.Time, error) {
-	if !e.Catalog.HasLease() {
-		return time.Time{}, errNoLease
-	}
 	bucketName, key, _ := catalog.ParseKey(storeKey)
-	bucket, err := e.Catalog.GetBucket(ctx, bucketName)
+	bucket, err := e.Catalog.GetBucketForExpiry(ctx, bucketName)
 	if errors.Is(err, catalog.ErrNoSuchBucket) || err == nil && (bucket.Lifecycle == "" || bucket.FormatKey(key) != storeKey) {
 		return initiated.Add(e.Default), nil
 	} else if err != nil {
