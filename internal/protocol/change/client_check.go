@@ -55,13 +55,15 @@ func (c *ConditionalChange) pollBaseProof() (isConfirmed bool) {
 		return true
 	}
 	if c.probedBase != base {
-		c.probedBase, c.write.probe = base, clientProbe{}
+		c.probedBase, c.isProbeAnswered, c.write.probe = base, false, clientProbe{}
 	}
 	if !base.IsZero() && client.HasReceivedVersion(base.ID) && !mutation.IsDisabled("a client that has received the base needs no probe") {
 		c.write.probe = clientProbe{} // The acknowledgement of that response can arrive during a probe.
 		return true
 	}
-	return c.write.probe.pollClient(client)
+	// Every absent key has the zero version, so that of an earlier ballot may have been another base.
+	c.isProbeAnswered = c.isProbeAnswered && c.base.IsLive() || c.write.probe.pollClient(client)
+	return c.isProbeAnswered
 }
 
 // ClientChecker is an Operation that may call Client.IsCanceled.

@@ -62,9 +62,11 @@ type ConditionalChange struct {
 	settlement    settlement
 	fenceWait     fenceWait
 	guardWait     guardWait
+	updateWait    updateWait
 
-	// probedBase is the base whose read has preceded the outstanding probe of the client.
-	probedBase protocol.Version
+	// probedBase is the base whose read has preceded the latest probe of the client, and isProbeAnswered says that its answer has arrived.
+	probedBase      protocol.Version
+	isProbeAnswered bool
 
 	backoff, remainingWait, pollInterval time.Duration
 }
@@ -123,7 +125,7 @@ func (c *ConditionalChange) Start() {
 
 // readsMetadata reports whether the base is a state rather than a version.
 func (c *ConditionalChange) readsMetadata() bool {
-	return c.check.DependsOnMetadata || !c.writesVersion()
+	return c.check.DependsOnMetadata || c.check.InheritsTags != nil || !c.writesVersion()
 }
 
 func (c *ConditionalChange) writesVersion() bool { return c.computeTags == nil && c.resolution == nil }
@@ -256,7 +258,7 @@ func (c *ConditionalChange) prepare() {
 	c.ballot, c.ballotFollowsLanding = c.chooseBallot(), c.write.hasLanded()
 	prepare := &protocol.Consensus{Promise: c.ballot, WriteWatermark: c.settlement.writeWatermark}
 	var required *protocol.StateID
-	if c.check.DependsOnMetadata {
+	if c.guardsBase() {
 		prepare.Guarded, required = c.base.ID.Version, new(c.base.ID)
 	}
 	c.runBallotRound(prepare, required, func(promises *ballotRound) {
@@ -332,7 +334,7 @@ func (c *ConditionalChange) pollBase() {
 	c.sleep(c.pollInterval, func() {
 		c.remainingWait, c.pollInterval = c.remainingWait-c.pollInterval, min(2*c.pollInterval, maxPollInterval)
 		c.readBase(func() {
-			ignoresMetadata := c.computeTags == nil && !c.check.DependsOnMetadata
+			ignoresMetadata := c.computeTags == nil && !c.guardsBase()
 			if c.continueBackoff() && c.base.ID.Version == previous.Version && (ignoresMetadata || c.base.ID == previous) {
 				c.pollBase()
 			} else {
@@ -377,6 +379,13 @@ func (c *ConditionalChange) selectProposal() {
 		c.finishConfirmation()
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
+	case c.hasOutdatedTags():
+		c.accept(nil, func() {
+			c.own = nil
+			c.evaluateBase()
+		})
+	case c.awaitsUpdate():
+		c.pollUpdate()
 	default:
 		if err := cmp.Or(c.checkReservedUpdate(), c.checkClaim(c.buildDecisions(nil))); err != nil {
 			c.refuse(err)
@@ -525,6 +534,9 @@ func (c *ConditionalChange) buildProposal() *protocol.Proposal {
 	proposal.State.ID.Metadata[protocol.RegisterHeaders].SetNanos(latest.Max(c.ballot.Round).Max(c.getMinWriteTime()).Nanos())
 	if headers := &proposal.State.Values[protocol.RegisterHeaders]; w.options.DateHeaders != nil {
 		*headers = w.options.DateHeaders(*headers, c.getModification(proposal.State.ID.Version, latest))
+	}
+	if c.inheritsTags() {
+		inheritTags(&proposal.State, base)
 	}
 	recordStoredTime(&proposal.State, &w.origin, c.wallNanos)
 	if c.check.CompleteProposal != nil {

@@ -1,12 +1,21 @@
 package s3_test
 
 import (
+	"cmp"
 	"encoding/base64"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/s3"
 	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/storage/storagetest"
 )
 
 func TestSelfCopyReplacesTheChecksum(t *testing.T) {
@@ -64,4 +73,60 @@ func TestSelfCopyThatNamesOnlyAStorageClass(t *testing.T) {
 	f.requireStatus(200, sendCopy("x-amz-storage-class: STANDARD_IA"))
 	output := f.requireContent("a", []byte("data"))
 	require.Equal(t, []any{etag, "1", int32(1)}, []any{*output.ETag, output.Metadata["a"], *output.TagCount})
+}
+
+// retaggingStore runs updateTags between the read of the source of a copy and its write.
+type retaggingStore struct {
+	*proxy.Proxy
+	updateTags *atomic.Pointer[func()]
+}
+
+func (s retaggingStore) runUpdate() {
+	if update := s.updateTags.Swap(nil); update != nil {
+		(*update)()
+	}
+}
+
+func (s retaggingStore) Put(request object.PutRequest) (object.Info, error) {
+	s.runUpdate()
+	return s.Proxy.Put(request)
+}
+
+func (s retaggingStore) RestoreVersion(request object.RestoreRequest) (object.Info, error) {
+	computeHeaders := request.ComputeHeaders
+	request.ComputeHeaders = func(info object.Info) (string, error) {
+		s.runUpdate()
+		return computeHeaders(info)
+	}
+	return s.Proxy.RestoreVersion(request)
+}
+
+func TestVersionedSelfCopyKeepsAConcurrentTagUpdate(t *testing.T) {
+	t.Parallel()
+	store := retaggingStore{newProxy(storagetest.StartCluster(t, protocol.SlotCount, 2), time.Now), new(atomic.Pointer[func()])}
+	f := newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond })
+	const replacesHeaders = "x-amz-metadata-directive: REPLACE"
+	// copyDuringUpdate returns the tags after a self-copy, during which the current version gets the tag "concurrent".
+	copyDuringUpdate := func(sourceQuery string, headers ...string) string {
+		store.updateTags.Store(new(func() {
+			assert.Equal(t, 200, f.sendSigned("PUT", "/tiles/a?tagging", "<Tagging><TagSet><Tag><Key>t</Key><Value>concurrent</Value></Tag></TagSet></Tagging>").StatusCode)
+		}))
+		f.changeKey("PUT", "a", "", append(headers, "x-amz-copy-source: tiles/a"+sourceQuery)...)
+		return f.requireStatus(200, f.sendSigned("GET", "/tiles/a?tagging", "")).body
+	}
+	putVersion := func() (query string) {
+		return "?versionId=" + cmp.Or(f.changeKey("PUT", "a", "data", "x-amz-tagging: t=initial"), "null")
+	}
+	for _, versioning := range [][]string{{"Enabled"}, {"Enabled", "x-ecstore-history-interval: 3600"}, {"Suspended"}} {
+		f.requireStatus(200, f.sendVersioning(versioning[0], versioning[1:]...))
+		putVersion()
+		require.Contains(t, copyDuringUpdate("", replacesHeaders), "concurrent", versioning)
+		require.Contains(t, copyDuringUpdate(putVersion(), replacesHeaders), "concurrent", versioning)
+		require.Contains(t, copyDuringUpdate(putVersion()), "concurrent", versioning)
+		require.Contains(t, copyDuringUpdate("", replacesHeaders, "x-amz-tagging-directive: REPLACE", "x-amz-tagging: t=replaced"), "replaced", versioning)
+	}
+	f.requireStatus(200, f.sendVersioning("Enabled"))
+	noncurrent := putVersion()
+	putVersion()
+	require.Contains(t, copyDuringUpdate(noncurrent), "initial")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -29,6 +30,8 @@ type step struct {
 	notFound bool
 	// expected is set for a conditional change. Its value is 0 unless the condition depends on the register.
 	expected *object
+	// inheritsValue says that a PUT writes expected.value.
+	inheritsValue bool
 	// isAcknowledged is false for a change without a success reply.
 	isAcknowledged bool
 }
@@ -55,6 +58,8 @@ var objectModel = porcupine.Model{
 		case s.expected != nil && !current.satisfies(s.expected):
 			// Unlike a PUT, a DELETE without a reply is in the history even if it may have had no effect.
 			return s.kind == requestDelete && !s.isAcknowledged, state
+		case s.inheritsValue:
+			return true, modelState{object: object{s.id, s.expected.value}}
 		case s.kind == requestPut:
 			return true, modelState{object: object{s.id, s.id}}
 		case s.kind == requestDelete:
@@ -94,7 +99,7 @@ func buildOperations(history []*clientRequest, register protocol.Register) (oper
 	for _, r := range history {
 		observed := []int{r.getObservedContent(), r.observedValues[register]}
 		if r.condition != nil && r.isCommitSent && register == protocol.RegisterTags {
-			observed = append(observed, r.condition.tags) // A later check may have seen others.
+			observed = append(observed, r.condition.tags, r.condition.inheritedTags) // A later check may have seen others.
 		}
 		for _, id := range observed {
 			if earliest, exists := observedBy[id]; !exists || r.returnSequence < earliest {
@@ -111,7 +116,7 @@ func buildOperations(history []*clientRequest, register protocol.Register) (oper
 		} else if r.condition != nil {
 			s.expected = (&object{data: r.condition.data})
 			if register == protocol.RegisterTags {
-				s.expected.value = r.condition.tags
+				s.expected.value, s.inheritsValue = cmp.Or(r.condition.tags, r.condition.inheritedTags), r.condition.inheritsTags
 			}
 		}
 		returnTime, isObserved := observedBy[r.id]
