@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,14 +18,9 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/operator"
 	"ecstore/internal/coordinator"
-	"ecstore/internal/erasure"
-	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/protocol/quorum"
-	"ecstore/internal/protocol/read"
 	"ecstore/internal/proxy"
-	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/rpc"
 	"ecstore/internal/s3api/versionapi"
 )
@@ -64,68 +57,13 @@ func (s *operatorSession) useRemainingServers(ctx context.Context, silent []prot
 		node.Peer = closedClient.GetPeer(uint32(id), node.Peer.Address())
 	}
 	store := proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
-	return use(verifyingStore{operatorStore{store, mapCache}, cluster})
+	return use(verifyingStore{operatorStore{store, mapCache}, store})
 }
 
-// verifyingStore adds operator.RefusalVerifier to an operatorStore of cluster.
+// verifyingStore adds operator.RefusalVerifier to an operatorStore.
 type verifyingStore struct {
 	operatorStore
-	cluster *coordinator.Cluster
-}
-
-// VerifyRefusal implements operator.RefusalVerifier.
-func (s verifyingStore) VerifyRefusal(key string) bool {
-	var run coordinator.Run
-	var operation verifyingRead
-	operation.Init(run.Prepare(s.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead),
-		read.Options{Sink: &operation, Conditional: true})
-	operation.stream, run.Attacher = protocol.StreamID(rand.Uint64()), &operation
-	err := run.Execute(&operation)
-	streams := transfer.Streams{Nodes: run.Nodes, ControlLane: rpc.LaneInteractive}
-	streams.CloseStream(operation.stream, run.GetContacted())
-	return operation.confirmsRefusal(err)
-}
-
-// verifyingRead is a Read that records transient failures of its sources. It verifies inline fragments, opens the
-// others as a Get does, and retains no bytes.
-type verifyingRead struct {
-	read.Read
-	stream               protocol.StreamID
-	hasUnavailableSource bool
-}
-
-// Attach implements coordinator.Attacher.
-func (r *verifyingRead) Attach(request *protocol.Request) { request.Fetch.Stream = r.stream }
-
-// HandleReply implements quorum.Operation.
-func (r *verifyingRead) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
-	r.hasUnavailableSource = r.hasUnavailableSource || reply.Status == protocol.StatusOverloaded
-	r.Read.HandleReply(source, tag, reply)
-}
-
-// HandleError implements quorum.Operation.
-func (r *verifyingRead) HandleError(source protocol.Slot, tag quorum.Tag) {
-	r.hasUnavailableSource = true
-	r.Read.HandleError(source, tag)
-}
-
-// NeedsBytes implements read.FragmentSink.
-func (r *verifyingRead) NeedsBytes(protocol.State) bool { return true }
-
-// AcceptFragment implements read.FragmentSink.
-func (r *verifyingRead) AcceptFragment(_ protocol.Slot, state *protocol.State, fragment *protocol.FragmentData) bool {
-	if !transfer.IsInline(state.Marker) {
-		return true
-	}
-	layout := erasure.NewLayout(state.Marker)
-	buffer := fetch.Buffer{Stripe: layout.GetFirstStripe()}
-	return buffer.StoreChunk(fragment.Index, fragment.Data)
-}
-
-// confirmsRefusal takes the error of the finished read.
-func (r *verifyingRead) confirmsRefusal(err error) bool {
-	refusal, isRefusal := errors.AsType[protocol.Refusal](err)
-	return isRefusal && refusal != protocol.ErrDeadline && !r.hasUnavailableSource
+	operator.RefusalVerifier
 }
 
 func newListUnreadableCommand() *cobra.Command {

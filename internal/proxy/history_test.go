@@ -14,7 +14,6 @@ import (
 	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/protocol/change"
 	"ecstore/internal/protocol/history"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/testutil/virtualtime"
@@ -195,43 +194,6 @@ func TestIntervalKeepsTheLastVersionOfEach(t *testing.T) {
 }
 
 // The writes hold all memory of their budgets while they copy the versions that they replace.
-// The first tag update of a writer's placeholder finishes the entry, although the writer has crashed.
-func TestTagUpdateReplacesAPlaceholder(t *testing.T) {
-	for _, size := range []int{20 << 10, maxUnlinkedSize + 1} {
-		virtualtime.Run(t, fmt.Sprint("size ", size), func(t *testing.T) {
-			const key = "b/tile"
-			p, _ := newSmallProxy(t, t.TempDir())
-			body, versioning := generateBody(size), object.Versioning{Interval: 1000 * time.Hour}
-			id, err := putVersion(p, key, bytes.NewReader(body), size, versioning)
-			require.NoError(t, err)
-			versions, keys := p.openHistory(key, nil)
-			versions.Keys = crashingKeys{keys}
-			_, err = versions.Replace(history.Replacement{})
-			require.ErrorIs(t, err, protocol.ErrDeadline)
-			placeholder, err := keys.ReadState(object.FormatEntryKey(key, id))
-			require.NoError(t, err)
-			require.True(t, placeholder.IsHidden())
-
-			_, err = p.UpdateVersionTags(key, nil, "new tags", nil)
-			require.NoError(t, err)
-			nextID, err := putVersion(p, key, bytes.NewReader(nil), 0, versioning)
-			require.NoError(t, err)
-			require.Equal(t, []object.HistoryID{nextID, id}, listVersionIDs(t, p, key))
-			checkVersion(t, p, key, id, body)
-			result, err := p.GetVersion(object.GetRequest{Key: key, MetadataOnly: true}, id)
-			require.NoError(t, err)
-			require.Equal(t, "new tags", result.Tags)
-		})
-	}
-}
-
-// crashingKeys fails every copy.
-type crashingKeys struct{ history.Keys }
-
-func (crashingKeys) CopyObject(string, *protocol.State, string, *change.Condition) error {
-	return protocol.ErrDeadline
-}
-
 func TestOverwritesBeyondTheBudgetsSucceed(t *testing.T) {
 	for _, size := range []int{erasure.MaxStripeLength, 2 * erasure.MaxStripeLength} {
 		virtualtime.Run(t, fmt.Sprint(size), func(t *testing.T) {

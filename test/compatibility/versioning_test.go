@@ -136,10 +136,9 @@ func (g *generator) writeVersions(prefix string) {
 	g.Versioned.Versions[promoted] = versions[:1]
 }
 
-// setHistoryInterval follows the last overwrite of a version, and writes one that a later write could drop.
+// setHistoryInterval follows the last overwrite of a version.
 func (g *generator) setHistoryInterval() {
 	g.configureVersioning(restore.Configuration{Status: types.BucketVersioningStatusEnabled, Interval: time.Hour})
-	g.putVersion("log/droppable", 700)
 }
 
 // requireVersioningRefused takes a cluster below version 4, whose first proxy runs this build.

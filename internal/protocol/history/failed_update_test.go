@@ -56,10 +56,10 @@ func TestPausedWriterMergesNoFailedUpdateOverALaterOne(t *testing.T) {
 		s := newClockStepScript(t, 1)
 		s.runRequest(func(first *request) {
 			writer := replacer{History: first.history}
-			require.NoError(t, writer.archiveHead())
+			require.NoError(t, writer.prepareHead())
 			s.crashUpdate(s.versions[0])
 			isInterrupted = s.interruptRequest(func(second *request) {
-				require.NoError(t, ignoreChange((&replacer{History: second.history}).archiveHead()))
+				require.NoError(t, ignoreChange((&replacer{History: second.history}).prepareHead()))
 			}, stepIndex, func() {
 				require.NoError(t, first.writeIf("b/a", protocol.State{Marker: new(protocol.Marker)}, writer.buildCondition(), nil))
 				s.updateTags(s.versions[0])

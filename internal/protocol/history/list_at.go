@@ -32,12 +32,12 @@ func ListVersionsAt(lister Lister, request object.ListRequest, wallNanos uint64)
 		switch {
 		case head.IsPrefix || head.Info.GetEnvelope().HistoryID.Nanos <= wallNanos:
 		case shared.request.StartAfter == "" || shared.hasBuffered(object.FormatEntryKey(head.Key, protocol.HistoryID{})):
-			earlier[index], err = shared.findVersionBelow(head.Key, limit)
+			earlier[index], err = shared.findVersionBelow(&head, limit)
 		default:
 			single := cursor{lister: lister, request: request}
 			single.request.Prefix, single.request.Delimiter, single.request.Limit = object.FormatEntryPrefix(head.Key), "", 1
 			lookups.Go(func() (err error) {
-				earlier[index], err = single.findVersionBelow(head.Key, limit)
+				earlier[index], err = single.findVersionBelow(&head, limit)
 				return err
 			})
 		}
@@ -62,13 +62,13 @@ func (c *cursor) hasBuffered(key string) bool {
 	return c.isExhausted || len(c.buffered) > 0 && c.buffered[len(c.buffered)-1].Key >= key
 }
 
-// findVersionBelow returns the entry of the newest version of headKey whose ID is below limit, or nil.
-func (c *cursor) findVersionBelow(headKey string, limit protocol.HistoryID) (*object.ListEntry, error) {
-	for prefix, startAfter := object.FormatEntryPrefix(headKey), object.FormatEntryKey(headKey, limit); ; c.popEntry() {
+// findVersionBelow returns the entry of the newest version of the key of head whose ID is below limit, or nil.
+func (c *cursor) findVersionBelow(head *object.ListEntry, limit protocol.HistoryID) (*object.ListEntry, error) {
+	for prefix, startAfter := object.FormatEntryPrefix(head.Key), object.FormatEntryKey(head.Key, limit); ; c.popEntry() {
 		entry, err := c.peekEntry(startAfter)
 		if entry == nil || !strings.HasPrefix(entry.Key, prefix) {
 			return nil, err
-		} else if !entry.Info.GetEnvelope().IsDeletionRecord {
+		} else if isNoncurrentVersion(&entry.Info, &head.Info) {
 			return entry, nil
 		}
 		c.request.Limit = maxEntryPageSize

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -127,10 +128,7 @@ func (s *Server) updateTags(r *request, tags string) error {
 	} else if errors.Is(err, object.ErrNotFound) && r.versionID != nil {
 		// Only a read tells a delete marker from a missing version.
 		_, readErr := s.readVersion(object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true}, r.versionID)
-		if errors.Is(readErr, object.ErrNotFound) {
-			err = readErr
-		}
-		return r.describeRead(nil, err)
+		return r.describeRead(nil, cmp.Or(readErr, err))
 	}
 	return err
 }

@@ -1,0 +1,41 @@
+package history
+
+import (
+	"errors"
+
+	"ecstore/internal/base/mutation"
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+)
+
+// DiscardHead implements object.VersionStore.DiscardHead.
+func (h *History) DiscardHead(headers string) (protocol.HistoryID, error) {
+	envelope := protocol.Envelope{IsHidden: true}
+	id, err := h.Replace(Replacement{
+		Versioning: object.Versioning{MayDiscard: true},
+		Write: func(condition *change.Condition) error {
+			return h.Keys.WriteHidden(h.HeadKey, envelope, headers, condition)
+		},
+	})
+	if _, isRefusal := errors.AsType[protocol.Refusal](err); !isRefusal || errors.Is(err, protocol.ErrUndecided) || !h.isHeadLost() {
+		return id, err
+	}
+	// No conditional write can replace a head whose state cannot be established, so this write races with none.
+	wallNanos, err := h.Keys.ReadClock(h.HeadKey)
+	if err != nil {
+		return protocol.HistoryID{}, err
+	}
+	envelope.HistoryID = protocol.HistoryID{Nanos: wallNanos, Nonce: h.Keys.GenerateNonce() | 1}
+	if err := h.visitEntries(maxID, func(newest *object.Info) bool {
+		envelope.HistoryID.Nanos = max(wallNanos, getListedID(newest).Nanos+1)
+		return false
+	}); err != nil {
+		return protocol.HistoryID{}, err
+	}
+	return envelope.HistoryID, h.Keys.WriteHidden(h.HeadKey, envelope, headers, nil)
+}
+
+func (h *History) isHeadLost() bool {
+	return errors.Is(h.Keys.VerifyBytes(h.HeadKey), ErrLost) || mutation.IsDisabled("only a lost head is discarded")
+}
