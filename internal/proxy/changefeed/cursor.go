@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ecstore/internal/base/codec"
+	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
 )
 
@@ -32,6 +33,9 @@ func (c *Cursor) GetWatermark() time.Time {
 	return convertMillis(slices.Min(c.watermarkMillis[:]))
 }
 
+// GetPosition returns a copy.
+func (c *Cursor) GetPosition() feedapi.Position { return slices.Clone(c.next[:]) }
+
 func convertMillis(millis int64) time.Time {
 	if millis == 0 {
 		return time.Time{}
@@ -40,7 +44,17 @@ func convertMillis(millis int64) time.Time {
 }
 
 func (c *Cursor) raiseWatermark(shard int, watermarkNanos uint64) {
-	c.watermarkMillis[shard] = max(c.watermarkMillis[shard], int64(watermarkNanos/uint64(time.Millisecond)))
+	const millisecond = uint64(time.Millisecond)
+	c.watermarkMillis[shard] = int64(advanceWatermark(uint64(c.watermarkMillis[shard])*millisecond, watermarkNanos) / millisecond)
+}
+
+// advanceWatermark returns the higher watermark, unless presentNanos leads by more than a late read explains. It then stems from
+// clocks that have been set back since, and would cover changes that have yet to be made.
+func advanceWatermark(presentNanos, nextNanos uint64) uint64 {
+	if nextNanos != 0 && presentNanos > nextNanos+uint64(takeoverTimeout) {
+		return nextNanos
+	}
+	return max(presentNanos, nextNanos)
 }
 
 // String returns the text that clients get. It has a checksum, because a damaged cursor could otherwise skip events.

@@ -339,6 +339,48 @@ func TestWatermarkRecoversFromAClockThatWasAhead(t *testing.T) {
 	})
 }
 
+func TestCurrentCursorFollowsEveryEarlierChangeWhateverTheClocks(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+		for delay := time.Duration(0); delay < 3*time.Second; delay += 700 * time.Millisecond {
+			runFixture(t, func(f *fixture) {
+				p := f.startProxy("a")
+				cursor := f.enableFeed(p, "tiles", "F")
+				time.Sleep(delay)
+				f.servers.clockOffset.Store(int64(clockOffset))
+				f.putObjects("tiles", generateKeys("t")...)
+				current, err := p.OpenCurrentCursor("F", time.Minute)
+				require.NoError(t, err)
+				require.False(t, cursor.GetPosition().Covers(current.GetPosition()))
+				var keys []string
+				for !cursor.GetPosition().Covers(current.GetPosition()) {
+					p.WaitForSegments(cursor, time.Second)
+					_, err := p.ReadEvents(cursor, "", func(event *feedapi.Event) { keys = append(keys, event.Key) })
+					require.NoError(t, err)
+				}
+				require.ElementsMatch(t, generateKeys("t"), keys)
+				require.Equal(t, current.GetPosition(), cursor.GetPosition())
+
+				p.stop()
+				_, err = p.OpenCurrentCursor("F", time.Minute)
+				require.ErrorContains(t, err, "has not caught up")
+			})
+		}
+	}
+}
+
+func TestWatermarkOfACursorFallsAfterTheClocksWereSetBack(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startProxy("a")
+		cursor := f.enableFeed(p, "tiles", "F")
+		for shard := range ShardCount {
+			cursor.raiseWatermark(shard, uint64(time.Now().Add(time.Hour).UnixNano()))
+		}
+		_, err := p.ReadEvents(cursor, "", func(*feedapi.Event) {})
+		require.NoError(t, err)
+		require.WithinRange(t, cursor.GetWatermark(), time.Now().Add(-takeoverTimeout), time.Now())
+	})
+}
+
 func TestCursorWithoutAWatermarkExportsItsLag(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p := f.startProxy("a")

@@ -118,6 +118,6 @@ func (s *shard) pollLog(feedID string, end logEnd) logEnd {
 		return end
 	}
 	next, watermarkNanos, err := s.service.findLogEnd(segmentID{feedID, s.index, max(end.next, bounds.next)})
-	watermarkNanos = max(watermarkNanos, end.watermarkNanos, limitWatermark(stored.watermarkNanos, stored.storedTime))
+	watermarkNanos = advanceWatermark(end.watermarkNanos, max(watermarkNanos, limitWatermark(stored.watermarkNanos, stored.storedTime)))
 	return logEnd{isStarted: true, first: max(end.first, bounds.first), next: next, watermarkNanos: watermarkNanos, err: err}
 }

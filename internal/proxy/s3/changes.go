@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/proxy/changefeed"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/transfer"
@@ -103,7 +104,7 @@ func (s *Server) getChanges(r *request) error {
 	if target != "" && !s.getRules(r.bucket).notifications.HasTarget(target) {
 		return s3err.InvalidArgument.Errorf("no notification rule of bucket %q has the target %.80q; add one with the Queue arn:ecstore:sqs:::NAME", r.bucketName, target)
 	}
-	cursor, err := s.config.Feeds.OpenCursor(r.bucket.Feed.ID, r.query.Get("cursor"))
+	cursor, err := s.openPageCursor(r)
 	if err != nil {
 		return err
 	}
@@ -131,8 +132,20 @@ func (s *Server) getChanges(r *request) error {
 	}
 }
 
+// openPageCursor refuses feedapi.CursorCurrent below version 5, where an older proxy would send later pages without a position.
+func (s *Server) openPageCursor(r *request) (*changefeed.Cursor, error) {
+	text := r.query.Get("cursor")
+	if text != feedapi.CursorCurrent {
+		return s.config.Feeds.OpenCursor(r.bucket.Feed.ID, text)
+	}
+	if err := s.config.Store.GetClusterVersion().Require(format.Version5, "the cursor "+text); err != nil {
+		return nil, s3err.NotImplemented.Errorf("%v", err)
+	}
+	return s.config.Feeds.OpenCurrentCursor(r.bucket.Feed.ID, feedStartTimeout)
+}
+
 func (r *request) sendPage(page eventPage, cursor *changefeed.Cursor) error {
-	frame, err := json.Marshal(feedapi.Page{Events: []feedapi.Event{}, Cursor: cursor.String(), Watermark: cursor.GetWatermark(), HasMore: page.hasMore})
+	frame, err := json.Marshal(feedapi.Page{Events: []feedapi.Event{}, Cursor: cursor.String(), Position: cursor.GetPosition(), Watermark: cursor.GetWatermark(), HasMore: page.hasMore})
 	if err != nil {
 		return err
 	}

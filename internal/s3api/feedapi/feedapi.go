@@ -21,6 +21,8 @@ const (
 const (
 	CursorOldest = "oldest"
 	CursorNow    = "now"
+	// CursorCurrent is the end of a feed once that has an event for every change from before the request. It needs cluster version 5.
+	CursorCurrent = "current"
 )
 
 // The limits of the requests.
@@ -78,10 +80,28 @@ type Page struct {
 	Events []Event `json:"events"`
 	// Cursor continues after Events.
 	Cursor string `json:"cursor"`
+	// Position is that of Cursor.
+	Position Position `json:"position,omitempty"`
 	// Watermark is a time before which every acknowledged change has an event before Cursor. It is absent until that is known.
 	Watermark time.Time `json:"watermark,omitzero"`
 	// HasMore says that the next page is available at once.
 	HasMore bool `json:"has_more"`
+}
+
+// Position has the number of the next segment of each shard. It orders the cursors of a feed without a clock.
+type Position []uint64
+
+// Covers reports whether every event before other is also before p. It is false if either is empty.
+func (p Position) Covers(other Position) bool {
+	if len(p) == 0 || len(p) != len(other) {
+		return false
+	}
+	for shard, next := range other {
+		if p[shard] < next {
+			return false
+		}
+	}
+	return true
 }
 
 // Configuration enables a feed. A RetentionSeconds of 0 keeps the present value, or selects DefaultRetention.

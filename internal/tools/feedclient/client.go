@@ -63,6 +63,13 @@ func Open(text, region string, credentials aws.Credentials) (*Client, error) {
 	return c, nil
 }
 
+// SelectPrefix returns a client for another prefix of the bucket.
+func (c *Client) SelectPrefix(prefix string) *Client {
+	selected := &Client{Bucket: c.Bucket, Prefix: prefix, Region: c.Region, credentials: c.credentials, signer: c.signer, http: c.http, endpoints: c.endpoints}
+	selected.endpointIndex.Store(c.endpointIndex.Load())
+	return selected
+}
+
 // Error is a response with a status other than success.
 type Error struct {
 	Status        int
@@ -114,6 +121,18 @@ func (c *Client) ReadPage(ctx context.Context, cursor, target string, wait time.
 		return nil, &Error{Status: http.StatusNotImplemented, Code: s3err.NotImplemented.Name, Message: "the response is not a page of a change feed"}
 	}
 	return page, nil
+}
+
+// ReadCurrentPosition returns a position that follows an event of every change from before the call, which takes about 5 s. It is
+// empty if the cluster is below version 5.
+func (c *Client) ReadCurrentPosition(ctx context.Context) (feedapi.Position, error) {
+	var page feedapi.Page
+	query := url.Values{feedapi.ChangesSubresource: {""}, "cursor": {feedapi.CursorCurrent}, "prefix": {c.Prefix}}
+	err := c.sendRequest(ctx, configurationTimeout, http.MethodGet, query, nil, &page)
+	if HasCode(err, s3err.NotImplemented) || HasCode(err, s3err.InvalidArgument) {
+		return nil, nil
+	}
+	return page.Position, err
 }
 
 func (c *Client) buildCursorQuery(name string) url.Values {
