@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ecstore/internal/tools/bucketcopy"
+	"ecstore/internal/tools/replicate"
 )
 
 const copyProgressInterval = 30 * time.Second
@@ -34,7 +35,10 @@ The destination's credentials are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and A
 the same variables with the prefix SOURCE_, and Swift has those of its own client, OS_* or ST_*.
 
 MinIO does not list the keys under "14/" if it also has an object "14". Name such keys with --keys-from, or state with
---trust-listing that there are none. From MinIO, --delete requires one of the two.`,
+--trust-listing that there are none. With neither, a run from MinIO fails.
+
+To restore, exchange the locations. --only-lost writes only the objects that the destination has lost, beside its clients.
+--overwrite also undoes their later changes. With neither, a key fails if the destination has changed it since its copy.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, locations []string) error {
 			if job.Concurrency < 1 {
@@ -60,6 +64,9 @@ MinIO does not list the keys under "14/" if it also has an object "14". Name suc
 			if err := openCopyLocations(command.Context(), job, locations[0], locations[1]); err != nil {
 				return err
 			}
+			if err := applyReplicationRole(command, job, locations[0], locations[1]); err != nil {
+				return err
+			}
 			return runCopyJob(command, job)
 		},
 	}
@@ -69,7 +76,40 @@ MinIO does not list the keys under "14/" if it also has an object "14". Name suc
 	command.Flags().BoolVar(&job.IsDryRun, "dry-run", false, "print the keys that differ, and write nothing")
 	command.Flags().StringVar(&inventoryPath, "keys-from", "", "also copy the keys in `FILE`, which has one whole key of the source on each line")
 	command.Flags().BoolVar(&job.TrustsListing, "trust-listing", false, "accept the listing of a MinIO source as complete")
+	command.Flags().BoolVar(&job.RestoresOnlyLost, "only-lost", false, "write only the keys that the destination has lost; the default from its replica")
+	command.Flags().BoolVar(&job.Overwrites, "overwrite", false, "permit a restore that undoes later changes, and a copy into a promoted bucket")
+	command.MarkFlagsMutuallyExclusive("only-lost", "overwrite")
+	command.MarkFlagsMutuallyExclusive("only-lost", "delete")
 	return command
+}
+
+// applyReplicationRole keeps a copy from undoing the changes of a primary's clients.
+func applyReplicationRole(command *cobra.Command, job *bucketcopy.Job, sourceLocation, destinationLocation string) (err error) {
+	if job.Overwrites || job.RestoresOnlyLost {
+		return nil
+	}
+	var source *replicate.Site
+	if _, isBucket := job.Source.(*bucketcopy.Bucket); isBucket {
+		if source, err = openSite(sourceLocation, "SOURCE_", nil); err != nil {
+			return err
+		}
+	}
+	destination, err := openSite(destinationLocation, "", nil)
+	if err != nil {
+		return err
+	}
+	switch role, err := replicate.ReadRole(command.Context(), source, destination); {
+	case err != nil:
+		return fmt.Errorf("check whether %s is the primary of a replication: %w", destinationLocation, err)
+	case role.IsPrimaryOfSource && job.DeleteExtraKeys:
+		return fmt.Errorf("%s is the replica of %s, and lacks its latest keys; omit --delete, or pass --overwrite", sourceLocation, destinationLocation)
+	case role.IsPrimaryOfSource:
+		job.RestoresOnlyLost = true
+		fmt.Fprintln(command.ErrOrStderr(), "The source is the replica of the destination, so only lost objects are restored.")
+	case role.IsPromoted:
+		return fmt.Errorf("%s has been promoted, and can have newer objects; check the direction, or pass --only-lost or --overwrite", destinationLocation)
+	}
+	return nil
 }
 
 func openCopyLocations(ctx context.Context, job *bucketcopy.Job, source, destination string) (err error) {
@@ -126,6 +166,10 @@ func runCopyJob(command *cobra.Command, job *bucketcopy.Job) error {
 }
 
 func printCopySummary(w io.Writer, s bucketcopy.Summary) {
-	fmt.Fprintf(w, "%d copied (%s), %d re-tagged, %d unchanged, %d deleted, %d failed\n",
+	fmt.Fprintf(w, "%d copied (%s), %d re-tagged, %d unchanged, %d deleted, %d failed",
 		s.Copied, humanize.IBytes(uint64(s.CopiedBytes)), s.Retagged, s.Unchanged, s.Deleted, s.Failed)
+	if s.Kept > 0 {
+		fmt.Fprintf(w, ", %d different but not lost", s.Kept)
+	}
+	fmt.Fprintln(w)
 }

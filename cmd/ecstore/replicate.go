@@ -43,7 +43,7 @@ same variables with the prefix SOURCE_.`,
 	flags.IntVar(&options.config.Concurrency, "concurrency", 512, "keys in progress at once; needs about the changes per second times the round trip")
 	flags.BoolVar(&options.config.Overwrites, "overwrite", false, "permit a first copy into a bucket with objects, or a failback that discards changes")
 	flags.BoolVar(&options.config.Compares, "compare", false, "compare all keys again")
-	flags.BoolVar(&options.config.DeletesExtraKeys, "delete", false, "let a comparison delete the keys of which the source has no record")
+	flags.BoolVar(&options.config.DeletesExtraKeys, "delete", false, "let the comparison at the start delete the keys of which the source has no record")
 	flags.BoolVar(&options.config.SkipsSettings, "skip-settings", false, "leave the destination's policy, ACL, CORS and lifecycle rules as they are")
 	flags.BoolVar(&options.config.StopsWhenCurrent, "until-current", false, "exit once the destination has every change from before the start")
 	flags.StringVar(&options.adminAddress, "admin-listen", "", "serve /metrics at `ADDRESS`")
@@ -113,8 +113,12 @@ func (f *replicateFlags) runReplicator(command *cobra.Command, locations []strin
 }
 
 func logReplicationStatus(logger *slog.Logger, s replicate.Status) {
+	var lag any = "unknown"
+	if s.Lag != nil {
+		lag = s.Lag.Round(100 * time.Millisecond)
+	}
 	attributes := []any{
-		"lag", s.Lag.Round(100 * time.Millisecond), "queued", s.QueuedCount, "failing", s.FailingKeyCount, "copied", s.Copied,
+		"lag", lag, "queued", s.QueuedCount, "failing", s.FailingKeyCount, "copied", s.Copied,
 		"copied_size", humanize.IBytes(uint64(s.CopiedBytes)), "tagged", s.Retagged, "deleted", s.Deleted, "unchanged", s.Unchanged,
 	}
 	if s.ComparedKey != nil {

@@ -77,18 +77,13 @@ func TestReplicationAfterALossAtEitherSite(t *testing.T) {
 		r.source.putObject(key, content)
 	}
 	r.catchUp()
-	r.skipRepetition()
 	r.destination.loseDisks(11)
 	r.source.putObject("overwritten", "second")
 	r.source.deleteObject("deleted")
 	r.source.putTag("tagged", "infrared")
 	r.catchUp()
 	require.NotContains(t, r.destination.RunCommand("object", "list-unreadable"), "overwritten")
-	environment, argv := r.formatCommand(nil)
-	argv[1] = "copy"
-	output, err := r.source.runProcess(environment, argv...)
-	require.NoError(t, err, output)
-	require.Regexp(t, `(?m)^2 copied .* 1 unchanged`, output)
+	r.requireCopy(`(?m)^2 copied .* 1 unchanged`)
 	r.requireEqualObjects()
 
 	// The replica now has the only copies, which the comparison after the source's loss must keep.

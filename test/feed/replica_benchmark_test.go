@@ -97,7 +97,10 @@ func (b *replicationBenchmark) measurePhase(name string, isFinished func(replica
 			if last.Copied+last.Retagged > previous.Copied+previous.Retagged {
 				lastProgressTime = time.Now()
 			}
-			lags, hasFinished = append(lags, last.Lag.Round(100*time.Millisecond)), isFinished(last)
+			hasFinished = isFinished(last)
+			if last.Lag != nil {
+				lags = append(lags, last.Lag.Round(100*time.Millisecond))
+			}
 		}
 		if elapsed := time.Since(windowStart); err == nil && elapsed >= 2*time.Second {
 			count := last.Copied + last.Retagged
@@ -162,7 +165,7 @@ func BenchmarkReplication(benchmark *testing.B) {
 		loadError := b.startLoad("--mix", mix, "--clients", "1024", "--duration", "3s", "--resume-history", b.historyPath).Wait()
 		require.NoError(b, errors.Join(loadError, replicator.Process.Signal(syscall.SIGCONT)))
 		loadEnd := time.Now()
-		b.measurePhase("backlog of "+mix, func(status replicate.Status) bool { return status.Lag < time.Since(loadEnd) })
+		b.measurePhase("backlog of "+mix, func(status replicate.Status) bool { return status.Lag != nil && *status.Lag < time.Since(loadEnd) })
 	}
 }
 
@@ -178,7 +181,7 @@ func (b *replicationBenchmark) measureLoad(name string, load *exec.Cmd) {
 		if len(endTime) > 0 {
 			loadEnd = <-endTime
 		}
-		return !loadEnd.IsZero() && status.Lag < time.Since(loadEnd)
+		return !loadEnd.IsZero() && status.Lag != nil && *status.Lag < time.Since(loadEnd)
 	})
 	fmt.Printf("  %s\n", regexp.MustCompile(`Throughput: .*`).FindString(fmt.Sprint(load.Stdout)))
 }

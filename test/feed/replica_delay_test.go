@@ -31,7 +31,8 @@ func (r *replication) startOutage() (_ *outage, location string) {
 	require.NoError(t, err)
 	o, relay := &outage{writes: map[string][]byte{}}, httputil.NewSingleHostReverseProxy(endpoint)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.Contains(strings.Trim(request.URL.Path, "/"), "/") {
+		// The registration of a run reads a probe key.
+		if !strings.Contains(strings.Trim(request.URL.Path, "/"), "/") || strings.Contains(request.URL.Path, "ecstore-copy-probe-") {
 			relay.ServeHTTP(writer, request)
 			return
 		}
@@ -110,11 +111,11 @@ func testDelayedWritesOfKeysThatHaveChangedBack(r *replication) {
 	statuses := o.deliverWrites(r.destination)
 	r.requireEqualObjects()
 	require.Len(r.source.t, statuses, 4)
-	require.Subset(r.source.t, []int{http.StatusOK, http.StatusPreconditionFailed}, statuses, "a merge of older tags succeeds without effect")
+	require.Subset(r.source.t, []int{http.StatusPreconditionFailed}, statuses)
 }
 
-// deliverWritesAfterLostEvents lets the delayed writes take effect after the comparison that follows a 410, and returns the progress.
-func (r *replication) deliverWritesAfterLostEvents() replicaProgress {
+// The comparison writes nothing for these keys, so no stamp stops the delayed writes.
+func testDelayedWritesAfterLostEventsAreRefused(r *replication) {
 	t := r.source.t
 	o := r.delayWritesAndChangeBack()
 	progress, err := r.readProgress(t.Context())
@@ -122,23 +123,14 @@ func (r *replication) deliverWritesAfterLostEvents() replicaProgress {
 	// This also drops the failing keys, as if the replicator had been killed before it stored them.
 	r.source.expireCursor(progress.cursorName)
 	require.Contains(t, r.catchUp(), "the change feed has lost events")
+	require.Equal(t, slices.Repeat([]int{http.StatusConflict}, 4), o.deliverWrites(r.destination))
 	r.requireEqualObjects()
-	require.Equal(t, []int{http.StatusOK, http.StatusOK, http.StatusOK, http.StatusNoContent}, slices.Sorted(slices.Values(o.deliverWrites(r.destination))))
-	require.NotEqual(t, r.source.readObjects(), r.destination.readObjects())
-	progress, err = r.readProgress(t.Context())
-	require.NoError(t, err)
-	return progress
+	r.destination.promoteBucket()
+	require.NotContains(t, newReplication(r.destination, r.source).catchUp(), "compared", "the failback needs neither a flag nor a listing")
 }
 
-func testComparisonIsRepeatedAfterDelayedWritesHaveExpired(r *replication) {
-	t, startTime := r.source.t, time.Now()
-	progress := r.deliverWritesAfterLostEvents()
-	require.WithinRange(t, progress.GapTime, startTime, time.Now())
-	r.requireRepairByRepetition()
-}
-
-// checkRepetitionOfFirstCopy delivers the PUT of an earlier replicator after a first copy that found its key absent on both sides.
-func (r *replication) checkRepetitionOfFirstCopy(hasDestinationObject bool) {
+// checkDelayedWriteAfterFirstCopy delivers the PUT of an earlier replicator after a first copy that found its key absent on both sides.
+func (r *replication) checkDelayedWriteAfterFirstCopy(hasDestinationObject bool) {
 	source, t, interrupted := r.source, r.source.t, *r
 	o, location := r.startOutage()
 	interrupted.destinationLocation = location
@@ -159,33 +151,19 @@ func (r *replication) checkRepetitionOfFirstCopy(hasDestinationObject bool) {
 		r.destination.putObject("tile", "destination")
 	}
 	r.catchUp("--overwrite")
+	require.Equal(t, []int{http.StatusConflict}, o.deliverWrites(r.destination))
 	r.requireEqualObjects()
-	require.Equal(t, []int{http.StatusOK}, o.deliverWrites(r.destination))
-	require.Contains(t, r.destination.readObjects(), "deleted")
-	r.requireRepairByRepetition()
 }
 
-// requireRepairByRepetition starts a replicator with a gap_time that is an hour earlier, which stands for the passing of that hour.
-func (r *replication) requireRepairByRepetition() {
+// The release of cluster version 4 stores a gap_time for as long as a delayed write of its own may need a second comparison.
+func testCheckpointThatAwaitsARepetitionComparesAllKeys(r *replication) {
 	t := r.source.t
+	r.source.putObject("tile", "source")
+	r.catchUp()
 	progress, err := r.readProgress(t.Context())
 	require.NoError(t, err)
-	require.NotZero(t, progress.GapTime, "no repetition is scheduled")
-	r.replaceGapTime(new(progress.GapTime.Add(-time.Hour)))
-	r.startReplicator()
-	r.source.WaitUntil("the comparison has been repeated", func() bool {
-		progress, err := r.readProgress(t.Context())
-		return err == nil && progress.GapTime.IsZero()
-	})
-	r.waitUntilCurrent()
+	r.destination.putObject("tile", "delayed")
+	require.NoError(t, r.source.feed.StoreCursorWithState(t.Context(), progress.cursorName, feedapi.CursorNow, []byte(`{"gap_time": "2027-01-01T00:00:00Z"}`)))
+	r.catchUp()
 	r.requireEqualObjects()
-}
-
-func testUntilCurrentAndFailbackCompareBeforeDelayedWritesHaveExpired(r *replication) {
-	r.deliverWritesAfterLostEvents()
-	output := r.catchUp()
-	r.requireEqualObjects()
-	require.Contains(r.source.t, output, "a delayed write can still arrive")
-	r.destination.promoteBucket()
-	newReplication(r.destination, r.source).requireRefusal("pass --overwrite to compare all keys")
 }

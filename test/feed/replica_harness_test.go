@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
 	"sync"
 	"time"
@@ -19,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
@@ -28,17 +33,16 @@ type replication struct {
 	// destinationLocation and destinationKey are those that the replicator uses.
 	destinationLocation string
 	destinationKey      aws.Credentials
-	// sourcePrefix is empty, or follows the source's bucket with a slash.
-	sourcePrefix string
+	sourceLocation      string
 }
 
 func newReplication(source, destination *harness) *replication {
-	return &replication{source, destination, destination.formatLocation(), destination.getCredentials(), ""}
+	return &replication{source, destination, destination.formatLocation(), destination.getCredentials(), source.formatLocation()}
 }
 
 // selectPrefix restricts both locations to prefix, and returns r.
 func (r *replication) selectPrefix(prefix string) *replication {
-	r.sourcePrefix, r.destinationLocation = "/"+prefix, r.destinationLocation+"/"+prefix
+	r.sourceLocation, r.destinationLocation = r.sourceLocation+"/"+prefix, r.destinationLocation+"/"+prefix
 	return r
 }
 
@@ -47,7 +51,7 @@ func (r *replication) formatCommand(flags []string) (environment, argv []string)
 		"SOURCE_AWS_ACCESS_KEY_ID=" + r.source.AccessKey, "SOURCE_AWS_SECRET_ACCESS_KEY=" + r.source.SecretKey,
 		"AWS_ACCESS_KEY_ID=" + r.destinationKey.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + r.destinationKey.SecretAccessKey,
 	}
-	return environment, append([]string{devclustertest.BuildBinary(r.source.t), "replicate", r.source.formatLocation() + r.sourcePrefix, r.destinationLocation}, flags...)
+	return environment, append([]string{devclustertest.BuildBinary(r.source.t), "replicate", r.sourceLocation, r.destinationLocation}, flags...)
 }
 
 func (r *replication) startReplicator(flags ...string) (kill func()) {
@@ -59,6 +63,55 @@ func (r *replication) startReplicator(flags ...string) (kill func()) {
 func (r *replication) runReplicator(flags ...string) (string, error) {
 	environment, argv := r.formatCommand(flags)
 	return r.source.runProcess(environment, argv...)
+}
+
+// runCopy runs `ecstore copy` with the locations and keys of the replicator.
+func (r *replication) runCopy(flags ...string) (string, error) {
+	environment, argv := r.formatCommand(flags)
+	argv[1] = "copy"
+	return r.source.runProcess(environment, argv...)
+}
+
+func (r *replication) requireCopy(expected string, flags ...string) {
+	r.source.t.Helper()
+	output, err := r.runCopy(flags...)
+	require.NoError(r.source.t, err, output)
+	require.Regexp(r.source.t, expected, output)
+}
+
+func (r *replication) requireCopyFailure(expected string, flags ...string) {
+	r.source.t.Helper()
+	output, err := r.runCopy(flags...)
+	require.Error(r.source.t, err, output)
+	require.Regexp(r.source.t, expected, output)
+}
+
+// startRelay returns a location of the bucket whose responses pass through edit.
+func (h *harness) startRelay(edit func(*http.Response)) (location string) {
+	endpoint, err := url.Parse(h.Endpoints[0])
+	require.NoError(h.t, err)
+	relay := httputil.NewSingleHostReverseProxy(endpoint)
+	relay.ModifyResponse = func(response *http.Response) error {
+		edit(response)
+		return nil
+	}
+	server := httptest.NewServer(relay)
+	h.t.Cleanup(server.Close)
+	return server.URL + "/" + h.bucket
+}
+
+func (h *harness) readStamp(key string) stamp.Stamp {
+	current, err := stamp.Parse(h.sendToTarget(h.getCredentials(), http.MethodHead, "/"+key+"?"+stamp.ReadSubresource, "").Header.Get(stamp.Header))
+	require.NoError(h.t, err)
+	return current
+}
+
+// replicateLostWrite gives the replica an object that follows the source's state of key, as if the source had lost that write.
+func (r *replication) replicateLostWrite(key, content string) {
+	lost := r.source.readStamp(key)
+	lost.Content[0]++
+	response := r.destination.sendToTarget(r.destination.getCredentials(), http.MethodPut, "/"+key+"?"+stamp.WriteParameter+"="+lost.String(), content)
+	require.Equal(r.source.t, http.StatusOK, response.StatusCode)
 }
 
 func (h *harness) runProcess(environment []string, argv ...string) (string, error) {
@@ -91,7 +144,6 @@ type replicaProgress struct {
 	cursorName  string
 	watermark   time.Time
 	ComparedKey *string                `json:"compared_key"`
-	GapTime     time.Time              `json:"gap_time"`
 	FailingKeys []struct{ Key string } `json:"failing_keys"`
 }
 
@@ -108,27 +160,6 @@ func (r *replication) readProgress(ctx context.Context) (progress replicaProgres
 	err = json.Unmarshal(stored.State, &progress)
 	return progress, err
 }
-
-// replaceGapTime changes only the gap_time of the state that is stored with the cursor. No replicator may be running.
-func (r *replication) replaceGapTime(gapTime *time.Time) {
-	t := r.source.t
-	status, err := r.source.feed.GetStatus(t.Context())
-	require.NoError(t, err)
-	require.Len(t, status.Cursors, 1)
-	feed := r.source.openFeed(status.Cursors[0].Prefix, r.source.getCredentials())
-	stored, err := feed.LoadStoredCursor(t.Context(), status.Cursors[0].Name)
-	require.NoError(t, err)
-	var fields map[string]any
-	require.NoError(t, json.Unmarshal(stored.State, &fields))
-	require.Contains(t, fields, "gap_time", "no repetition is scheduled")
-	fields["gap_time"] = gapTime
-	state, err := json.Marshal(fields)
-	require.NoError(t, err)
-	require.NoError(t, feed.StoreCursorWithState(t.Context(), stored.Name, stored.Cursor, state))
-}
-
-// skipRepetition stores the state that follows the repetition of a first copy, so that later runs use only the feed.
-func (r *replication) skipRepetition() { r.replaceGapTime(nil) }
 
 // waitUntilCurrent returns once a running replicator claims every change that has been acknowledged.
 func (r *replication) waitUntilCurrent() {

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/object"
-	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -31,9 +30,12 @@ func TestReplication(t *testing.T) {
 		"failover": testFailoverAndFailback, "expiry": testComparisonAfterAnExpiredCursor, "refusals": testReplicationRefusals, "prefixes": testReplicationOfPrefixes,
 		"versions": testReplicationOfVersionedBuckets, "older-source": testKeyThatIsOlderInTheSourceKeepsFailing,
 		"delayed": testDelayedWritesOfKeysThatHaveChangedBack, "promotion": testPromotionOfABucketWithAReplicatedPrefix,
-		"repetition": testComparisonIsRepeatedAfterDelayedWritesHaveExpired, "early-comparison": testUntilCurrentAndFailbackCompareBeforeDelayedWritesHaveExpired,
-		"empty-destination":    func(r *replication) { r.checkRepetitionOfFirstCopy(false) },
-		"nonempty-destination": func(r *replication) { r.checkRepetitionOfFirstCopy(true) },
+		"lost-events":          testDelayedWritesAfterLostEventsAreRefused,
+		"empty-destination":    func(r *replication) { r.checkDelayedWriteAfterFirstCopy(false) },
+		"nonempty-destination": func(r *replication) { r.checkDelayedWriteAfterFirstCopy(true) },
+		"restore-replica":      testRestoreFromTheReplica, "restore-backup": testRestoreFromABackup, "no-record": testOnlyARemovalEventDeletesAKeyWithoutARecord,
+		"later-comparison": testDeletionFlagEndsWithLostEvents, "local-tags": testTagsReplaceLaterOnesOfTheReplica, "failback-expiry": testFailbackStopsExpiryFirst,
+		"outdated-rules": testPromotionEnablesNoOutdatedRule, "earlier-release": testCheckpointThatAwaitsARepetitionComparesAllKeys,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -99,7 +101,6 @@ func testFailoverAndFailback(forward *replication) {
 	require.Contains(t, b.RunCommand("key", "import", keysPath), "Imported 0 keys")
 	forward.destinationKey = b.createKey()
 	forward.catchUp()
-	forward.skipRepetition()
 	forward.requireEqualObjects()
 	suspendedRules := []string{"replica-suspended:drafts Disabled expires=true", "replica-partial:drafts Enabled expires=false"}
 	require.Equal(t, suspendedRules, b.listLifecycleRules())
@@ -114,6 +115,7 @@ func testFailoverAndFailback(forward *replication) {
 	backward.requireRefusal("which has not been promoted", "--overwrite")
 	b.promoteBucket()
 	forward.requireRefusal("has been promoted", "--overwrite")
+	forward.requireCopyFailure("has been promoted")
 	require.Equal(t, []string{"drafts Enabled expires=true"}, b.listLifecycleRules())
 	_, err := b.NewS3ClientWithKey(1, rendererKey.AccessKeyID, rendererKey.SecretAccessKey).PutObject(t.Context(),
 		&s3.PutObjectInput{Bucket: &b.bucket, Key: new("both"), Body: strings.NewReader("written at B")})
@@ -130,6 +132,7 @@ func testFailoverAndFailback(forward *replication) {
 	}
 	require.NotContains(t, output, `"unchanged"`)
 	require.Equal(t, objectsOfA, a.readObjects())
+	require.Equal(t, []string{"drafts Enabled expires=true"}, a.listLifecycleRules())
 	require.NotContains(t, backward.catchUp("--overwrite"), "compared", "a failback needs no listing")
 	require.Equal(t, objectsOfB, a.readObjects())
 	require.Equal(t, suspendedRules, a.listLifecycleRules())
@@ -140,7 +143,7 @@ func testFailoverAndFailback(forward *replication) {
 	_, err = a.s3.DeleteBucketPolicy(t.Context(), &s3.DeleteBucketPolicyInput{Bucket: &a.bucket})
 	require.NoError(t, err)
 	backward.requireRefusal("has been promoted")
-	forward.catchUp("--overwrite")
+	forward.catchUp()
 	forward.requireEqualObjects()
 	require.Contains(t, b.readObjects()["both"], "written at A again")
 	require.Contains(t, b.readAsViewer("both"), "403 ")
@@ -223,7 +226,6 @@ func testReplicationOfPrefixes(r *replication) {
 		source.putObject(key, "first")
 	}
 	catchUp()
-	r.skipRepetition()
 	source.putObject("14//c+%2F ü", "first")
 	source.putObject("15/a", "first")
 	source.deleteObject("14/b")
@@ -279,12 +281,7 @@ func testKeyThatIsOlderInTheSourceKeepsFailing(r *replication) {
 	source, t := r.source, r.source.t
 	source.putObject("tile", "first")
 	r.catchUp()
-	r.skipRepetition()
-	lost, err := stamp.Parse(source.sendToTarget(source.getCredentials(), http.MethodHead, "/tile?"+stamp.ReadSubresource, "").Header.Get(stamp.Header))
-	require.NoError(t, err)
-	lost.Content[0]++
-	response := r.destination.sendToTarget(r.destination.getCredentials(), http.MethodPut, "/tile?"+stamp.WriteParameter+"="+lost.String(), "lost by the source")
-	require.Equal(t, http.StatusOK, response.StatusCode)
+	r.replicateLostWrite("tile", "lost by the source")
 
 	source.putTag("tile", "infrared")
 	source.putObject("other", "first")

@@ -27,7 +27,7 @@ func testCopyWithMinIO(t *testing.T, cluster *devclustertest.Cluster) {
 	minio := startMinIO(t, cluster)
 	t.Run("migration", func(t *testing.T) {
 		t.Parallel()
-		checkRepeatedCopies(t, createBucket(t, minio, "tiles"), createBucket(t, cluster.NewS3Client(0), "from-minio"), "--delete", "--trust-listing")
+		checkRepeatedCopies(t, createBucket(t, minio, "tiles"), createBucket(t, cluster.NewS3Client(0), "from-minio"), `^0 copied .* 2 re-tagged, 6 unchanged`, "--trust-listing")
 	})
 	t.Run("unlisted-keys", func(t *testing.T) {
 		t.Parallel()
@@ -57,7 +57,7 @@ func checkKeysThatMinIODoesNotList(t *testing.T, cluster *devclustertest.Cluster
 		// expectedKeyCount includes the key "extra" unless the run deletes it.
 		expectedKeyCount int
 	}{
-		"no-inventory":  {expectedOutput: "warning: the copy may be incomplete", expectedKeyCount: 2},
+		"no-inventory":  {expectsFailure: true, expectedOutput: "the copy may be incomplete", expectedKeyCount: 2},
 		"delete":        {flags: []string{"--delete"}, expectsFailure: true, expectedOutput: "--keys-from FILE", expectedKeyCount: 1},
 		"reverse-proxy": {location: behindReverseProxy, flags: []string{"--delete"}, expectsFailure: true, expectedOutput: "--keys-from FILE", expectedKeyCount: 1},
 		"trusted":       {flags: []string{"--delete", "--trust-listing"}, expectedOutput: "1 deleted, 0 failed\n$", expectedKeyCount: 1},

@@ -108,6 +108,19 @@ func testCopyKeepsTheETagOfUnevenParts(t *testing.T, cluster *devclustertest.Clu
 	require.Empty(t, copied.Metadata)
 }
 
+// The relay removes the key from the responses, which the SDK of the test could not decode either.
+func testCopyOfMultipartObjectsWithKeysThatXMLLacks(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "no-xml"), createBucket(t, cluster.NewS3Client(0), "no-xml-copy")
+	location := startRelay(t, source, func(_ *http.Response, body string) string { return strings.ReplaceAll(body, "&#x", "#x") })
+	uploader := source
+	uploader.client = cluster.NewS3Client(0, func(options *s3.Options) { options.BaseEndpoint = new(strings.TrimSuffix(location, "/"+source.name)) })
+	for _, key := range []string{"a\x01", "a\x1b<Key>", "a\uffff"} {
+		uploader.putMultipartObject(key, []byte("layer"))
+	}
+	requireCopy(t, source, destination, `^3 copied`)
+	requireCopy(t, source, destination, `^0 copied .* 3 unchanged`)
+}
+
 // The relay refuses the reads of a key until that has been written.
 func testCopyReplacesAndDeletesKeysWithUnreadableStamps(t *testing.T, cluster *devclustertest.Cluster) {
 	source, destination := createOutdatedCopy(t, cluster, "no-stamp")

@@ -62,8 +62,8 @@ func (b bucket) putMultipartObject(key string, content []byte) {
 	require.NoError(b.t, err)
 }
 
-// checkRepeatedCopies copies source, changes it in every way, and copies it again. The last run gets deletionFlags.
-func checkRepeatedCopies(t *testing.T, source, destination bucket, deletionFlags ...string) {
+// checkRepeatedCopies copies source, changes it in every way, and copies it again. Each run gets flags.
+func checkRepeatedCopies(t *testing.T, source, destination bucket, expectedOverwriteSummary string, flags ...string) {
 	for _, key := range unusualKeys {
 		source.putObject(key, []byte(key), s3.PutObjectInput{Tagging: new("style=true%20color&sum=1%2B1&empty=")})
 	}
@@ -73,9 +73,9 @@ func checkRepeatedCopies(t *testing.T, source, destination bucket, deletionFlags
 		ContentDisposition: new(`inline; filename="0.pbf"`), Expires: new(time.Unix(2_000_000_000, 0)), Metadata: map[string]string{"renderer": "v7"},
 	})
 	source.putMultipartObject("layer.tif", bytes.Repeat([]byte("layer 1"), 200_000))
-	requireCopy(t, source, destination, `^9 copied .* 0 re-tagged, 0 unchanged, 0 deleted, 0 failed`)
+	requireCopy(t, source, destination, `^9 copied .* 0 re-tagged, 0 unchanged, 0 deleted, 0 failed`, flags...)
 	require.Equal(t, source.readObjects(), destination.readObjects())
-	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 9 unchanged`)
+	requireCopy(t, source, destination, `^0 copied .* 0 re-tagged, 9 unchanged`, flags...)
 
 	source.putMultipartObject("layer.tif", bytes.Repeat([]byte("layer 2"), 200_000))
 	source.putObject("empty", nil, s3.PutObjectInput{ContentType: new("text/plain"), Metadata: map[string]string{"added": "later"}})
@@ -83,16 +83,22 @@ func checkRepeatedCopies(t *testing.T, source, destination bucket, deletionFlags
 	source.putTags(unusualKeys[1])
 	_, err := source.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &source.name, Key: &unusualKeys[2]})
 	require.NoError(t, err)
-	requireCopy(t, source, destination, `^2 copied .* 2 re-tagged, 4 unchanged, 0 deleted`)
+	requireCopy(t, source, destination, `^2 copied .* 2 re-tagged, 4 unchanged, 0 deleted`, flags...)
 	require.Contains(t, destination.readObjects(), unusualKeys[2])
-	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, deletionFlags...)
+	requireCopy(t, source, destination, `^0 copied .* 8 unchanged, 1 deleted`, append(flags, "--delete")...)
+	require.Equal(t, source.readObjects(), destination.readObjects())
+
+	// Without stamps, an overwrite with equal bytes needs only its tags. With them, it is a new content.
+	source.putObject(unusualKeys[0], []byte(unusualKeys[0]), s3.PutObjectInput{Tagging: new("style=night")})
+	source.putObject(unusualKeys[1], []byte(unusualKeys[1]), s3.PutObjectInput{Tagging: new("style=day")})
+	requireCopy(t, source, destination, expectedOverwriteSummary, flags...)
 	require.Equal(t, source.readObjects(), destination.readObjects())
 }
 
 func testBackup(t *testing.T, cluster *devclustertest.Cluster) {
 	secondCluster := devclustertest.Start(t, devclustertest.Options{})
 	original, backup := createBucket(t, cluster.NewS3Client(0), "original"), createBucket(t, secondCluster.NewS3Client(0), "backup")
-	checkRepeatedCopies(t, original, backup, "--delete")
+	checkRepeatedCopies(t, original, backup, `^2 copied .* 0 re-tagged, 6 unchanged`)
 	restored := createBucket(t, cluster.NewS3Client(0), "restored")
 	requireCopy(t, backup, restored, `^8 copied`)
 	require.Equal(t, original.readObjects(), restored.readObjects())

@@ -25,6 +25,19 @@ const (
 	ReplacesParameter = "x-ecstore-replaces"
 	// Unreadable permits a write without a comparison, if the key cannot be read although its servers can.
 	Unreadable = "unreadable"
+	// ExpectedParameter has the Header that the destination's key must still have, or Unreadable. It takes the place of the order of
+	// stamps and of a condition on the ETag, which still apply in a proxy of a release that ignores it.
+	ExpectedParameter = "x-ecstore-expected"
+	// LostParameter, with ExpectedParameter, has the offset of a range of the present object that cannot be read.
+	LostParameter = "x-ecstore-lost"
+	// UnprobedParameter says that no client writes to the destination, so a write with the token of a run needs no probe.
+	UnprobedParameter = "x-ecstore-unprobed"
+	// ETagParameter has the ETag of a multipart object whose part sizes are unknown, for the completion of its copy.
+	ETagParameter = "x-ecstore-etag"
+	// ReadAge, as the value of ReadSubresource, asks for AgeHeader.
+	ReadAge = "age"
+	// AgeHeader has the milliseconds since the latest change of the state other than of its tags, by the clocks of its servers.
+	AgeHeader = "X-Ecstore-State-Age"
 	// Header has the stamp of the state that was read.
 	Header = "X-Ecstore-Stamp"
 	// StoredHeader has the stamp with which that state was written, if it has one.
@@ -82,6 +95,12 @@ func (s Stamp) GetSequencer() (sequencer feed.Sequencer) {
 // HasSameContent reports whether s and other differ at most in their tags.
 func (s Stamp) HasSameContent(other Stamp) bool {
 	return s.Origin == other.Origin && s.Content == other.Content
+}
+
+// HasSameVersion reports whether s and other differ at most in their headers and tags.
+func (s Stamp) HasSameVersion(other Stamp) bool {
+	const versionLength = 16
+	return s.Origin == other.Origin && bytes.Equal(s.Content[:versionLength], other.Content[:versionLength])
 }
 
 // Covers reports whether s has the origin of other, and is not older.

@@ -21,7 +21,7 @@ func (s *Server) openCopyRuns(r *request) (copyrun.Registry, error) {
 	if err := s.config.Store.GetClusterVersion().Require(format.Version4, "a copy run"); err != nil {
 		return copyrun.Registry{}, s3err.NotImplemented.Errorf("%v", err)
 	}
-	return copyrun.NewRegistry(s.config.Store, r.bucketName), nil
+	return copyrun.NewRegistry(s.config.Store, r.bucketName, &s.copyRuns), nil
 }
 
 func (s *Server) startCopyRun(r *request) error {

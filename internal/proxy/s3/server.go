@@ -27,6 +27,7 @@ import (
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/changefeed"
+	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/proxy/s3/sts"
@@ -103,6 +104,7 @@ type Server struct {
 	getStarter object.GetStarter
 	// markerExtensions lets the concurrent stamped deletions of a bucket share one change of the catalog.
 	markerExtensions singleflight.Group
+	copyRuns         copyrun.Cache
 	// rules maps a bucket name to its *bucketRules.
 	rules    sync.Map
 	sessions sts.Cache

@@ -12,6 +12,7 @@ import (
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/feed"
 	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
@@ -52,8 +53,23 @@ func (s *Server) getStampedObject(r *request) error {
 			info = &hidden.Info
 		}
 		r.addStoredStamp(stamp.GetStored(info.GetEnvelope(), info.TagTimestamp))
+		if r.query.Get(stamp.ReadSubresource) == stamp.ReadAge {
+			if err := s.addStateAge(r, result.StateID.WithoutTags()); err != nil {
+				result.Close()
+				return err
+			}
+		}
 	}
 	return s.answerGet(r, &result, err)
+}
+
+// addStateAge reads the clocks that have dated id, so that the difference between those and any other clock has no effect.
+func (s *Server) addStateAge(r *request, id protocol.StateID) error {
+	now, err := s.config.Store.ReadClock(r.getStoreKey())
+	if err == nil {
+		r.AddIntegerHeader(stamp.AgeHeader, max(now.Sub(time.Unix(0, int64(feed.GetChangeNanos(&id)))).Milliseconds(), 0))
+	}
+	return err
 }
 
 func (r *request) addStoredStamp(stored stamp.Stamp) {
@@ -62,8 +78,16 @@ func (r *request) addStoredStamp(stored stamp.Stamp) {
 	}
 }
 
-// parseStamp sets r.stampedWrite and r.condition if a write has a stamp.
+// parseStamp applies the parameters with which a write copies a state from another cluster.
 func (s *Server) parseStamp(r *request) error {
+	if err := s.parseWrittenStamp(r); err != nil {
+		return err
+	}
+	return s.parseExpectedState(r)
+}
+
+// parseWrittenStamp sets r.stampedWrite and r.condition if a write has a stamp.
+func (s *Server) parseWrittenStamp(r *request) error {
 	text, hasStamp := r.query.Lookup(stamp.WriteParameter)
 	switch {
 	case !hasStamp:
@@ -96,7 +120,7 @@ func (s *Server) parseStamp(r *request) error {
 		return err
 	}
 	r.stampedWrite = write
-	if replaces == stamp.Unreadable && s.isUnreadable(r.getStoreKey()) {
+	if replaces == stamp.Unreadable && r.query.Get(stamp.ExpectedParameter) == "" && s.isUnreadable(r.getStoreKey()) {
 		return nil
 	}
 	r.condition = &object.Condition{GetDate: metadata.GetDate, DependsOnTags: write.DependsOnTags(), Evaluate: func(current *object.Info) error {
@@ -131,25 +155,35 @@ type unprobedClient struct{ *request }
 // PollProbe implements object.Client.
 func (unprobedClient) PollProbe(*time.Duration) bool { return true }
 
-// getWriteClient saves a replicated write the round trip to the other site. A copy run keeps its probe, because
+// getWriteClient saves a replicated write the round trip to the other site. A run of `ecstore copy` keeps its probe, because
 // it can write beside other clients, whose objects have no stamps.
 func (r *request) getWriteClient() object.Client {
-	if r.stampedWrite != nil && r.condition != nil && r.copyRunGuard == nil {
+	if r.stampedWrite == nil || r.condition == nil {
+		return r
+	}
+	if _, isUnprobed := r.query.Lookup(stamp.UnprobedParameter); isUnprobed || r.copyRunGuard == nil {
 		return unprobedClient{r}
 	}
 	return r
 }
 
+// mergeStampedTags reports a merge that has kept later tags as a refusal. Only the writer can tell whether those are the source's.
 func (s *Server) mergeStampedTags(r *request, tags string) error {
 	write := r.stampedWrite
+	var stored stamp.Stamp
 	err := s.config.Store.MergeTags(object.TagMergeRequest{
 		Key: r.getStoreKey(), Client: r.getWriteClient(), Tags: tags, Timestamp: write.Tags, IsVersioned: r.bucket.IsVersioned(),
-		Check: func(current object.Info) error { return write.CheckTagMerge(current.GetEnvelope()) },
+		Check: func(current object.Info) error {
+			stored = stamp.GetStored(current.GetEnvelope(), current.TagTimestamp)
+			return write.CheckTagMerge(current.GetEnvelope())
+		},
 	})
 	if errors.Is(err, object.ErrNotFound) {
 		return &stamp.RefusedError{}
 	} else if err != nil {
 		return err
+	} else if !write.Covers(stored) {
+		return &stamp.RefusedError{Stored: stored}
 	}
 	return r.sendStatus(http.StatusOK)
 }

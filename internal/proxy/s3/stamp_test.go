@@ -47,7 +47,7 @@ func TestStampedWritesCommute(t *testing.T) {
 	f.requireStampRefusal(newStamp(2, 5), f.putStampedTag(newStamp(2, 4), "older"))
 	f.requireStampRefusal(newStamp(2, 5), f.putStampedTag(newStamp(3, 6), "other content"))
 	f.requireStatus(200, f.putStampedTag(newStamp(2, 7), "newest"))
-	f.requireStatus(200, f.putStampedTag(newStamp(2, 6), "delayed"))
+	f.requireStampRefusal(newStamp(2, 7), f.putStampedTag(newStamp(2, 6), "delayed"))
 	f.requireStampRefusal(newStamp(2, 7), f.putStamped(newStamp(2, 5), "second", ""))
 	current := f.requireStatus(200, f.readStamps())
 	require.Equal(t, []string{"second", "k=newest", newStamp(2, 7).String()}, []string{current.body, current.Header.Get("X-Ecstore-Tagging"), current.Header.Get(stamp.StoredHeader)})
@@ -99,6 +99,25 @@ func TestStampIsIgnoredOnlyIfTheServersRefuseToReadTheKey(t *testing.T) {
 	f.requireStatus(200, f.putStamped(newStamp(1, 0), "first", unreadable))
 	f.injectError("", nil)
 	f.requireContent("a", []byte("first"))
+}
+
+func TestExpectedStateReplacesTheOrderOfStamps(t *testing.T) {
+	f := newFixture(t)
+	formatExpectation := func() string { return "&" + stamp.ExpectedParameter + "=" + f.readStamps().Header.Get(stamp.Header) }
+	absent := formatExpectation()
+	f.requireStatus(200, f.putStamped(newStamp(5, 0), "first", absent))
+	f.requireError(412, "PreconditionFailed", f.putStamped(newStamp(6, 0), "refused", absent))
+	untagged := formatExpectation()
+	f.requireStatus(200, f.putStampedTag(newStamp(5, 1), "new"))
+	f.requireError(412, "PreconditionFailed", f.putStamped(newStamp(6, 0), "refused", untagged))
+	f.requireError(412, "PreconditionFailed", f.putStamped(newStamp(6, 0), "refused", "&"+stamp.ExpectedParameter+"="+stamp.Unreadable))
+	f.requireError(412, "PreconditionFailed", f.putStamped(newStamp(6, 0), "refused", formatExpectation()+"&"+stamp.LostParameter+"=0"))
+	for _, query := range []string{"&" + stamp.ExpectedParameter + "=z", formatExpectation() + "&" + stamp.LostParameter + "=6"} {
+		f.requireError(400, "InvalidArgument", f.putStamped(newStamp(6, 0), "refused", query))
+	}
+	f.requireContent("a", []byte("first"))
+	f.requireStatus(200, f.putStamped(newStamp(1, 0), "lower stamp", formatExpectation()))
+	f.requireContent("a", []byte("lower stamp"))
 }
 
 func TestStampedDeletionFreesFullDisks(t *testing.T) {

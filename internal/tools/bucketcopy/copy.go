@@ -54,6 +54,8 @@ type Summary struct {
 	Copied, Retagged, Unchanged, Deleted, Failed, CopiedBytes int64
 	// Extra counts the keys that the source lacks, and that were not deleted.
 	Extra int64
+	// Kept counts the keys that differ, and that Job.RestoresOnlyLost has left as they are.
+	Kept int64
 	// FoundInventoryKeys and AbsentInventoryKeys count the inventory's keys that the source has and lacks.
 	FoundInventoryKeys, AbsentInventoryKeys int64
 }
@@ -62,6 +64,7 @@ type Summary struct {
 func (s *Summary) Add(other Summary) {
 	s.Copied, s.Retagged, s.Unchanged = s.Copied+other.Copied, s.Retagged+other.Retagged, s.Unchanged+other.Unchanged
 	s.Deleted, s.Failed, s.CopiedBytes, s.Extra = s.Deleted+other.Deleted, s.Failed+other.Failed, s.CopiedBytes+other.CopiedBytes, s.Extra+other.Extra
+	s.Kept += other.Kept
 	s.FoundInventoryKeys += other.FoundInventoryKeys
 	s.AbsentInventoryKeys += other.AbsentInventoryKeys
 }
@@ -75,6 +78,10 @@ type Job struct {
 	DeleteExtraKeys bool
 	// MaxDeleteCount, if not nil, makes the run delete nothing if the destination has more extra keys.
 	MaxDeleteCount *int
+	// RestoresOnlyLost writes only the keys that the destination has lost.
+	RestoresOnlyLost bool
+	// Overwrites permits the replacement of a state by a copy of an older state of the same key.
+	Overwrites bool
 	// IsDryRun omits every write. The Summary then counts the omitted ones.
 	IsDryRun bool
 	// ReportChange, if not nil, is called, one call at a time, with "copy", "tag" or "delete" for each key that differs.
@@ -145,6 +152,9 @@ func (j *Job) Run(ctx context.Context) error {
 	if failedCount := j.GetSummary().Failed; failedCount > 0 {
 		return fmt.Errorf("%d keys failed", failedCount)
 	}
+	if j.mayOmitKeys {
+		return errors.New("the listed keys were copied, but the copy may be incomplete: " + unlistedKeysAdvice)
+	}
 	return nil
 }
 
@@ -191,8 +201,8 @@ func (j *Job) startRun(ctx context.Context) error {
 		return fmt.Errorf("destination: %w", err)
 	}
 	if source, isBucket := j.Source.(*Bucket); isBucket {
-		sourceID, sourceError := source.probeIdentity(ctx)
-		destinationID, destinationError := j.Destination.probeIdentity(ctx)
+		sourceID, sourceError := source.ProbeIdentity(ctx)
+		destinationID, destinationError := j.Destination.ProbeIdentity(ctx)
 		if err := cmp.Or(sourceError, destinationError); err != nil {
 			return fmt.Errorf("identify the buckets: %w", err)
 		}
@@ -210,7 +220,7 @@ func (j *Job) startRun(ctx context.Context) error {
 	if j.IsDryRun {
 		return nil
 	}
-	fenceDelay, err := j.Destination.registerRun(ctx)
+	fenceDelay, err := j.Destination.RegisterRun(ctx)
 	if err != nil {
 		return fmt.Errorf("register the run with the destination: %w", err)
 	}
@@ -315,7 +325,7 @@ func (j *Job) processKeys(ctx context.Context, keys iter.Seq2[string, error], op
 func retryAttempts(ctx context.Context, attempt func(context.Context, *time.Timer) error) error {
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := runAttempt(ctx, attempt)
-		if isPermanent(err) || errors.Is(err, errSourceIsOlder) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMalformedKey) {
+		if isPermanent(err) && !errors.Is(err, errChanged) || errors.Is(err, errSourceIsOlder) || errors.Is(err, errDestinationIsNewer) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMalformedKey) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

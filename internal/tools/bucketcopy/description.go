@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"ecstore/internal/protocol/stamp"
 )
@@ -34,6 +35,8 @@ type description struct {
 	headers, tags map[string]string
 	// stamp is that of the state, and storedStamp the one with which it was written. They are also set with errNotFound, and only if the Bucket uses stamps.
 	stamp, storedStamp stamp.Stamp
+	// age is that of stamp.AgeHeader, or nil if the response lacks it.
+	age *time.Duration
 }
 
 // parseDescription reads a response to GET or HEAD whose metadata names start with responseMetadataPrefix.

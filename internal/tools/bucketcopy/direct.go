@@ -74,9 +74,9 @@ func (b *Bucket) sendDirect(ctx context.Context, r *directRequest) (*http.Respon
 	return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: failure}
 }
 
-// readStamped is describeObject for the method HEAD, and openObject for GET.
-func (b *Bucket) readStamped(ctx context.Context, method, key string) (description, io.ReadCloser, error) {
-	response, err := b.sendDirect(ctx, &directRequest{method: method, key: key, query: stamp.ReadSubresource, signedHeader: http.Header{"X-Amz-Tagging-Directive": {"ACCESS"}}})
+// readStamped is describeObject for the method HEAD, and openObject for GET. selector is the value of stamp.ReadSubresource.
+func (b *Bucket) readStamped(ctx context.Context, method, key, selector string) (description, io.ReadCloser, error) {
+	response, err := b.sendDirect(ctx, &directRequest{method: method, key: key, query: stamp.ReadSubresource + "=" + selector, signedHeader: http.Header{"X-Amz-Tagging-Directive": {"ACCESS"}}})
 	if err != nil {
 		d, err := describeStampedFailure(err)
 		return d, nil, err
@@ -98,11 +98,16 @@ func (b *Bucket) readStamped(ctx context.Context, method, key string) (descripti
 	return d, response.Body, nil
 }
 
-// sendStamped completes r with the key, the stamp and the token of w.
+// sendStamped completes r with the key, the condition and the token of w.
 func (w destinationWrite) sendStamped(ctx context.Context, r *directRequest) error {
 	r.key, r.query = w.key, r.query+w.formatStampQuery().Encode()
 	if w.runToken != "" {
 		r.signedHeader.Set(runName, w.runToken)
+	}
+	if w.stamp.IsZero() {
+		for name, value := range formatETagCondition(w.presentETag) {
+			r.signedHeader.Set(name, value)
+		}
 	}
 	response, err := w.sendDirect(ctx, r)
 	if err != nil {

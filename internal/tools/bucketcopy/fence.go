@@ -26,9 +26,9 @@ const (
 
 var errSuperseded = errors.New("another run has started during the write")
 
-// registerRun fences the writes of earlier runs, and returns the time until the last of them has ended. It does nothing
+// RegisterRun fences the writes of earlier runs, and returns the time until the last of them has ended. It does nothing
 // for another store, or for an ecstore cluster below version 4.
-func (b *Bucket) registerRun(ctx context.Context) (delay time.Duration, _ error) {
+func (b *Bucket) RegisterRun(ctx context.Context) (delay time.Duration, _ error) {
 	err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) error {
 		isEcstore, err := b.detectEcstore(ctx)
 		if !isEcstore {
@@ -48,6 +48,16 @@ func (b *Bucket) registerRun(ctx context.Context) (delay time.Duration, _ error)
 		return nil
 	})
 	return delay, err
+}
+
+// JoinRun makes one attempt to get the token for later writes, without fencing any other write. It needs no space in the bucket, unless
+// that has no readable record of runs.
+func (b *Bucket) JoinRun(ctx context.Context) error {
+	_, err := b.requestToken(ctx, http.MethodGet)
+	if status := getStatusCode(err); status == http.StatusNotFound || status == http.StatusServiceUnavailable {
+		_, err = b.requestToken(ctx, http.MethodPost)
+	}
+	return err
 }
 
 // detectEcstore reads a key that need not exist, because only the response to a read identifies ecstore.

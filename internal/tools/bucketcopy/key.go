@@ -45,6 +45,11 @@ type keyUpdate struct {
 	key                          string
 	timer                        *time.Timer
 	mayDelete, needsVerification bool
+	// removalSequencer, unless it is empty, permits the deletion of a state that precedes it.
+	removalSequencer string
+	// lostOffset is nil unless verifyPresent has found the destination's object unreadable, and no write has replaced that.
+	lostOffset *int64
+	isVerified bool
 	// copiesTombstones permits a deletion without mayDelete, if the source has the tombstone of the key.
 	copiesTombstones bool
 	// requiresStamp also writes a state that looks equal, unless the destination has its stamp. Only that refuses a delayed write of a
@@ -78,6 +83,7 @@ func (u *keyUpdate) updateKey(ctx context.Context) (Summary, error) {
 			return result, errUnconfirmed
 		}
 		u.timer.Reset(requestTimeout)
+		u.lostOffset = nil
 		_, err = compareKey(ctx)
 	}
 	return result, err
@@ -125,6 +131,10 @@ func (u *keyUpdate) applyDifference(ctx context.Context) (result Summary, _ erro
 		return result, err
 	case isCopy && maps.Equal(present.tags, original.tags):
 		return Summary{Unchanged: 1}, nil
+	case u.RestoresOnlyLost && exists:
+		if err := u.verifyPresent(ctx, present); err != nil || u.lostOffset == nil {
+			return Summary{Kept: 1}, err
+		}
 	}
 	if u.IsDryRun {
 		return planWrite(isAbsent, isCopy, original), nil
@@ -162,10 +172,10 @@ func (u *keyUpdate) readOriginal(ctx context.Context, present description, exist
 	}
 	isCopy = err == nil && exists && present.isCopyOf(original)
 	if isCopy && u.needsVerification {
-		isCopy, err = u.Destination.isReadable(ctx, u.key, present.size, u.timer)
-		if err != nil {
-			return original, nil, false, fmt.Errorf("destination: %w", err)
+		if err := u.verifyPresent(ctx, present); err != nil {
+			return original, nil, false, err
 		}
+		isCopy = u.lostOffset == nil
 	}
 	u.needsVerification = false
 	if err == nil && !isCopy && !u.IsDryRun {
@@ -195,7 +205,9 @@ func (u *keyUpdate) translateWriteError(ctx context.Context, err error) error {
 	if getErrorCode(err) == supersededCode {
 		err = u.Destination.adoptNewestToken(ctx)
 	}
-	if err != nil {
+	if _, isRefused := findRefusal(err); isRefused {
+		return fmt.Errorf("destination: %w: %w", errChanged, err)
+	} else if err != nil {
 		return fmt.Errorf("destination: %w", translateConflict(err))
 	}
 	return nil

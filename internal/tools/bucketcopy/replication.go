@@ -21,6 +21,8 @@ type Change struct {
 	HasOnlyTags bool
 	// MayDelete permits the deletion of a key of which the source has no tombstone, as after the loss of its object.
 	MayDelete bool
+	// RemovalSequencer is that of the latest event of a deletion, or empty. It permits the same for a state that precedes it.
+	RemovalSequencer string
 	// RequiresStamp makes CompareKey write an equal state whose stamp the destination lacks, because an earlier write may still arrive.
 	RequiresStamp bool
 	// Copied is an earlier result of CopyChange for the key, or zero.
@@ -48,6 +50,7 @@ func (j *Job) CompareKey(ctx context.Context, change Change) error {
 
 func (u *keyUpdate) compareChange(ctx context.Context, change Change) (Summary, error) {
 	u.mayDelete, u.copiesTombstones, u.requiresStamp = change.MayDelete, true, change.RequiresStamp
+	u.removalSequencer = change.RemovalSequencer
 	return u.updateKey(ctx)
 }
 
@@ -111,4 +114,6 @@ func IsAccessError(err error) bool {
 }
 
 // IsTransient reports whether a request that has failed with err can succeed when it is repeated.
-func IsTransient(err error) bool { return !isPermanent(err) }
+func IsTransient(err error) bool {
+	return !isPermanent(err) || getStatusCode(err) == http.StatusInsufficientStorage
+}

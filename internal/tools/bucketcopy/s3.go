@@ -1,6 +1,7 @@
 package bucketcopy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +34,8 @@ const defaultPartSize = 1 << 30
 
 const maxPartCount, maxConcurrentPartReads = 10_000, 16
 
+var errNoContinuationToken = errors.New("a truncated page has no continuation token: the server does not support ListObjectsV2")
+
 // Bucket is the keys of an S3 bucket that start with a prefix.
 type Bucket struct {
 	client       *s3.Client
@@ -45,8 +49,10 @@ type Bucket struct {
 	usesStamps bool
 	// PartSize is also the size above which an object is uploaded in parts. A write with a stamp keeps the parts of the source instead.
 	PartSize int64
-	// newestToken is nil unless the bucket is a destination with which registerRun has registered.
+	// newestToken is nil unless the bucket is a destination of a run.
 	newestToken atomic.Pointer[string]
+	// IsReplica says that no client writes to the bucket, which saves each write a round trip.
+	IsReplica bool
 }
 
 // newTransport never decompresses: a tile with "Content-Encoding: gzip" is copied as it is stored.
@@ -127,14 +133,21 @@ func translateConflict(err error) error {
 
 func (b *Bucket) formatKey(key string) *string { return aws.String(b.prefix + key) }
 
-// readFirstPage lists at most one key, with its owner.
+// readFirstPage lists the first key, if there is one, with its owner. A page that has only skipped delete markers is empty and truncated.
 func (b *Bucket) readFirstPage(ctx context.Context) (page *s3.ListObjectsV2Output, _ error) {
 	input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1), EncodingType: types.EncodingTypeUrl, FetchOwner: new(true)}
-	err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
-		page, err = b.client.ListObjectsV2(ctx, input)
-		return err
-	})
-	return page, err
+	for {
+		err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
+			page, err = b.client.ListObjectsV2(ctx, input)
+			return err
+		})
+		if err != nil || len(page.Contents) > 0 || !aws.ToBool(page.IsTruncated) {
+			return page, err
+		} else if aws.ToString(page.NextContinuationToken) == "" {
+			return nil, errNoContinuationToken
+		}
+		input.ContinuationToken = page.NextContinuationToken
+	}
 }
 
 func (b *Bucket) getPrefix() string { return b.prefix }
@@ -169,7 +182,7 @@ func (b *Bucket) listKeysAfter(ctx context.Context, keyPrefix, startAfter string
 				}
 			}
 			if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
-				yield("", errors.New("a truncated page has no continuation token: the server does not support ListObjectsV2"))
+				yield("", errNoContinuationToken)
 			}
 		}
 	}
@@ -180,7 +193,7 @@ var requestTags = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Tagging-Dir
 
 func (b *Bucket) describeObject(ctx context.Context, key string) (description, error) {
 	if b.usesStamps {
-		d, _, err := b.readStamped(ctx, http.MethodHead, key)
+		d, _, err := b.readStamped(ctx, http.MethodHead, key, "")
 		return d, err
 	}
 	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
@@ -190,7 +203,8 @@ func (b *Bucket) describeObject(ctx context.Context, key string) (description, e
 	return b.readDescription(ctx, key, output.ResultMetadata)
 }
 
-// readPartSizes returns nil unless a multipart upload has created the object that d describes.
+// readPartSizes returns nil unless a multipart upload has created the object that d describes. It fails with the status 501 if the
+// sizes are too uneven to be stored.
 func (b *Bucket) readPartSizes(ctx context.Context, key string, d description, timer *time.Timer) ([]int64, error) {
 	_, countText, isMultipart := strings.Cut(d.etag, "-")
 	if !isMultipart {
@@ -201,7 +215,7 @@ func (b *Bucket) readPartSizes(ctx context.Context, key string, d description, t
 		return nil, fmt.Errorf("the ETag %q has no count of parts", d.etag)
 	}
 	sizes := make([]int64, partCount)
-	var reads errgroup.Group
+	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentPartReads)
 	for index := range sizes {
 		reads.Go(func() error {
@@ -224,7 +238,7 @@ func isEcstoreResponse(header http.Header) bool {
 
 func (b *Bucket) openObject(ctx context.Context, key string, _ *time.Timer) (description, io.ReadCloser, error) {
 	if b.usesStamps {
-		return b.readStamped(ctx, http.MethodGet, key)
+		return b.readStamped(ctx, http.MethodGet, key, "")
 	}
 	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, requestTags)
 	if err != nil {
@@ -258,6 +272,24 @@ func AddQuery(parameters url.Values) func(*s3.Options) {
 		return nil
 	})
 }
+
+var keyElementPattern = regexp.MustCompile(`<Key>[^<]*</Key>`)
+
+// omitResponseKey removes the key from the document of a response. It can have characters that XML 1.0 lacks, and the SDK refuses.
+var omitResponseKey = s3.WithAPIOptions(func(stack *middleware.Stack) error {
+	return stack.Deserialize.Add(middleware.DeserializeMiddlewareFunc("OmitResponseKey",
+		func(ctx context.Context, input middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
+			output, result, err := next.HandleDeserialize(ctx, input)
+			if err != nil {
+				return output, result, err
+			}
+			response := output.RawResponse.(*smithyhttp.Response)
+			defer response.Body.Close()
+			document, err := io.ReadAll(response.Body)
+			response.Body = io.NopCloser(bytes.NewReader(keyElementPattern.ReplaceAll(document, nil)))
+			return output, result, err
+		}), middleware.After)
+})
 
 type responseHeaderKey struct{}
 

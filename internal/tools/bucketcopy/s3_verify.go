@@ -18,8 +18,9 @@ const verifiedRangeLength = 16 << 20
 // Other stores ignore the parameter, and send them.
 var requestVerification = AddQuery(url.Values{"x-ecstore-verify": {"true"}})
 
-// isReadable reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments.
-func (b *Bucket) isReadable(ctx context.Context, key string, size int64, timer *time.Timer) (bool, error) {
+// findLoss reads all size bytes of key, because HEAD also succeeds for an object that has lost too many fragments. It returns the
+// offset of the first range that cannot be read, or nil.
+func (b *Bucket) findLoss(ctx context.Context, key string, size int64, timer *time.Timer) (lostOffset *int64, _ error) {
 	defer timer.Reset(requestTimeout)
 	for offset := int64(0); offset == 0 || offset < size; offset += verifiedRangeLength {
 		input, length := &s3.GetObjectInput{Bucket: &b.name, Key: b.formatKey(key)}, min(verifiedRangeLength, size-offset)
@@ -30,19 +31,31 @@ func (b *Bucket) isReadable(ctx context.Context, key string, size int64, timer *
 		output, err := b.client.GetObject(ctx, input, requestVerification)
 		switch {
 		case getErrorCode(err) == "InvalidObjectState": // The object is in an archive's storage class.
-			return true, nil
+			return nil, nil
 		case getStatusCode(err) == http.StatusServiceUnavailable && getErrorCode(err) != "SlowDown":
-			return false, nil
+			return &offset, nil
 		case getErrorCode(err) == "NoSuchKey" || getErrorCode(err) == "InvalidRange":
-			return false, errChanged
+			return nil, errChanged
 		case err != nil:
-			return false, err
+			return nil, err
 		}
 		_, err = io.Copy(io.Discard, &timedReader{Reader: output.Body, timer: timer, size: length})
 		output.Body.Close()
 		if err != nil {
-			return false, ctx.Err() // A store aborts the response at the first byte that it has lost.
+			return &offset, ctx.Err() // A store aborts the response at the first byte that it has lost.
 		}
 	}
-	return true, nil
+	return nil, nil
+}
+
+// verifyPresent sets u.lostOffset. It reads the destination's object only once in an attempt.
+func (u *keyUpdate) verifyPresent(ctx context.Context, present description) (err error) {
+	if !u.isVerified {
+		u.lostOffset, err = u.Destination.findLoss(ctx, u.key, present.size, u.timer)
+		u.isVerified = true
+	}
+	if err != nil {
+		return fmt.Errorf("destination: %w", err)
+	}
+	return nil
 }

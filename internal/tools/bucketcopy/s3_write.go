@@ -34,15 +34,21 @@ type destinationWrite struct {
 	// stamp, unless it is zero, takes the place of presentETag. replaces is the value of stamp.ReplacesParameter, or empty.
 	stamp    stamp.Stamp
 	replaces string
-	// partSizes, with a stamp, has the parts of the source's object. The copy then has its ETag.
-	partSizes []int64
+	// expected is the value of stamp.ExpectedParameter, or empty. lostOffset, unless it is nil, is that of stamp.LostParameter.
+	expected   string
+	lostOffset *int64
+	// partSizes, between two clusters, has the parts of the source's object, so that the copy has its ETag. If the source does
+	// not know them, originalETag is the value of stamp.ETagParameter.
+	partSizes    []int64
+	originalETag string
 }
 
 // addCondition is the option of the request that replaces the object.
 func (w destinationWrite) addCondition(options *s3.Options) {
 	if w.stamp.IsZero() {
 		requireETag(w.presentETag)(options)
-	} else {
+	}
+	if w.usesStamps {
 		AddQuery(w.formatStampQuery())(options)
 	}
 }
@@ -93,11 +99,13 @@ func setUnsignedHeader(name, value string) func(*middleware.Stack) error {
 }
 
 // requireETag makes a write conditional. An empty etag requires that the key does not exist.
-func requireETag(etag string) func(*s3.Options) {
+func requireETag(etag string) func(*s3.Options) { return setHeaders(formatETagCondition(etag)) }
+
+func formatETagCondition(etag string) map[string]string {
 	if etag == "" {
-		return setHeaders(map[string]string{"If-None-Match": "*"})
+		return map[string]string{"If-None-Match": "*"}
 	}
-	return setHeaders(map[string]string{"If-Match": `"` + etag + `"`})
+	return map[string]string{"If-Match": `"` + etag + `"`}
 }
 
 // putObject publishes the bytes, headers and tags of original together, and returns the ETag of the copy.
@@ -114,7 +122,7 @@ func (w destinationWrite) putObject(ctx context.Context, original description, b
 		etag, err = w.uploadObject(ctx, original, body, sendTagsInHead(original.tags))
 	}
 	etag = strings.Trim(etag, `"`)
-	if err != nil || !w.stamp.IsZero() {
+	if err != nil || w.usesStamps {
 		return etag, err
 	}
 	return etag, w.recordSourceETag(ctx, etag, original)
@@ -122,13 +130,20 @@ func (w destinationWrite) putObject(ctx context.Context, original description, b
 
 // uploadObject applies the option tags to the request that creates the object or its multipart upload.
 func (w destinationWrite) uploadObject(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, _ error) {
-	for offset := int64(0); w.stamp.IsZero() && original.size > w.PartSize && offset < original.size; offset += w.PartSize {
-		w.partSizes = append(w.partSizes, min(w.PartSize, original.size-offset))
+	if !w.usesStamps && original.size > w.PartSize {
+		w.partSizes = w.divideIntoParts(original.size)
 	}
 	if len(w.partSizes) > 0 {
 		return w.uploadInParts(ctx, original, body, tags)
 	}
 	return w.uploadWhole(ctx, original, body, tags)
+}
+
+func (b *Bucket) divideIntoParts(size int64) (partSizes []int64) {
+	for offset := int64(0); offset < size; offset += b.PartSize {
+		partSizes = append(partSizes, min(b.PartSize, size-offset))
+	}
+	return partSizes
 }
 
 func (w destinationWrite) formatCopySource() *string {
@@ -153,7 +168,7 @@ func (w destinationWrite) uploadWhole(ctx context.Context, original description,
 func (w destinationWrite) uploadInParts(ctx context.Context, original description, body io.Reader, tags func(*s3.Options)) (etag string, err error) {
 	upload, err := w.client.CreateMultipartUpload(ctx,
 		&s3.CreateMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), ContentType: original.getContentType()},
-		streamBody, setHeaders(original.headers), tags)
+		streamBody, setHeaders(original.headers), tags, omitResponseKey)
 	if err != nil {
 		return "", err
 	}
@@ -186,7 +201,7 @@ func (w destinationWrite) uploadInParts(ctx context.Context, original descriptio
 	}
 	output, err := w.client.CompleteMultipartUpload(ctx,
 		&s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: w.formatKey(w.key), UploadId: upload.UploadId, MultipartUpload: &completed},
-		w.addCondition, w.addRunToken)
+		w.addCondition, w.addRunToken, omitResponseKey)
 	if err != nil {
 		return "", err
 	}

@@ -3,18 +3,21 @@ package bucketcopy
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"ecstore/internal/protocol/feed"
 	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/s3err"
 )
@@ -27,7 +30,7 @@ const unreadableDelay = time.Second
 
 var (
 	errSourceIsOlder = errors.New("the destination has a newer state than the source, which has therefore lost a change; " +
-		"restore the key with `ecstore copy`, or delete it at the destination")
+		"restore the key with `ecstore copy --only-lost`, or write it again")
 	errNoStamp = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it or read its tags")
 )
 
@@ -46,8 +49,8 @@ func (b *Bucket) ReadIdentity(ctx context.Context) (string, error) {
 	return "", err
 }
 
-// probeIdentity is ReadIdentity with retries. Another store can refuse HeadBucket to a key that may use only a prefix.
-func (b *Bucket) probeIdentity(ctx context.Context) (identity string, _ error) {
+// ProbeIdentity is ReadIdentity with retries. Another store can refuse HeadBucket to a key that may use only a prefix.
+func (b *Bucket) ProbeIdentity(ctx context.Context) (identity string, _ error) {
 	err := retryAttempts(ctx, func(ctx context.Context, _ *time.Timer) (err error) {
 		identity, err = b.ReadIdentity(ctx)
 		return err
@@ -68,6 +71,9 @@ func (d *description) parseStamps(header http.Header) error {
 	var ownError, storedError error
 	d.stamp, ownError = stamp.Parse(header.Get(stamp.Header))
 	d.storedStamp, storedError = stamp.Parse(header.Get(stamp.StoredHeader))
+	if milliseconds, err := strconv.ParseInt(header.Get(stamp.AgeHeader), 10, 64); err == nil {
+		d.age = new(time.Duration(milliseconds) * time.Millisecond)
+	}
 	if d.stamp.IsZero() {
 		return cmp.Or(ownError, errNoStamp)
 	}
@@ -99,47 +105,70 @@ func (u *keyUpdate) newStampedWrite() destinationWrite {
 }
 
 func (w destinationWrite) formatStampQuery() url.Values {
-	query := url.Values{stamp.WriteParameter: {w.stamp.String()}}
-	if w.replaces != "" {
-		query.Set(stamp.ReplacesParameter, w.replaces)
+	query := url.Values{}
+	for name, value := range map[string]string{
+		stamp.WriteParameter: w.stamp.String(), stamp.ReplacesParameter: w.replaces, stamp.ExpectedParameter: w.expected, stamp.ETagParameter: w.originalETag,
+	} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	if w.lostOffset != nil {
+		query.Set(stamp.LostParameter, strconv.FormatInt(*w.lostOffset, 10))
+	}
+	if w.IsReplica {
+		query.Set(stamp.UnprobedParameter, "")
 	}
 	return query
 }
 
-// copyTags returns errChanged if the destination lacks the content of original.
+// copyTags returns errChanged if the destination lacks the content of original, or has later tags, which may be its own.
 func (u *keyUpdate) copyTags(ctx context.Context, write destinationWrite, original description) (Summary, error) {
-	write.stamp, write.replaces = original.stamp, ""
+	write = destinationWrite{Bucket: write.Bucket, key: write.key, runToken: write.runToken, stamp: original.stamp}
 	err := write.putStampedTags(ctx, original.tags)
-	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && stored.Covers(original.stamp) {
+	if stored, isRefused := findRefusal(err); isRefused && stored == original.stamp {
 		return Summary{Unchanged: 1}, nil
 	}
 	return Summary{Retagged: 1}, u.translateWriteError(ctx, err)
 }
 
-// copyObject returns errChanged if the destination has newer content, or refuses a repair.
-func (u *keyUpdate) copyObject(ctx context.Context, write destinationWrite, original description, body io.Reader) (_ Summary, err error) {
+// copyObject returns errChanged if the destination has a newer state, or refuses a repair.
+func (u *keyUpdate) copyObject(ctx context.Context, write destinationWrite, original description, body io.Reader) (Summary, error) {
 	write.stamp = original.stamp
-	// The copy keeps the ETag, and so also the record of a migration that depends on it.
+	err := u.transferObject(ctx, write, original, body)
+	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && write.replaces == "" {
+		if stored == original.stamp {
+			return Summary{Unchanged: 1}, nil
+		} else if !stored.Covers(original.stamp) {
+			return u.copyTags(ctx, write, original)
+		}
+	}
+	return Summary{Copied: 1, CopiedBytes: original.size}, err
+}
+
+// transferObject gives the copy the ETag of original. Its error still has the refusal of the destination.
+func (u *keyUpdate) transferObject(ctx context.Context, write destinationWrite, original description, body io.Reader) (err error) {
+	// The record of a migration depends on the ETag.
 	if original.sourceETag != "" {
 		original.headers[sourceETagHeader], original.headers[copyETagHeader] = original.sourceETag, original.etag
 	}
 	write.partSizes, err = u.Source.(*Bucket).readPartSizes(ctx, u.key, original, u.timer)
-	if err != nil {
-		return Summary{}, fmt.Errorf("source: %w", err)
+	if getStatusCode(err) == http.StatusNotImplemented {
+		write.partSizes, write.originalETag = write.divideIntoParts(original.size), original.etag
+	} else if err != nil {
+		return fmt.Errorf("source: %w", err)
 	}
 	body = &timedReader{Reader: body, timer: u.timer, size: original.size}
+	etag := original.etag
 	if write.partSizes == nil {
 		err = write.putStampedObject(ctx, original, body)
 	} else {
-		_, err = write.putObject(ctx, original, body)
+		etag, err = write.putObject(ctx, original, body)
 	}
-	if stored, isRefused := findRefusal(err); isRefused && stored.HasSameContent(original.stamp) && write.replaces == "" {
-		if stored.Covers(original.stamp) {
-			return Summary{Unchanged: 1}, nil
-		}
-		return u.copyTags(ctx, write, original)
+	if err == nil && etag != original.etag {
+		return fmt.Errorf("destination: the copy has the ETag %q instead of %q; upgrade the cluster", etag, original.etag)
 	}
-	return Summary{Copied: 1, CopiedBytes: original.size}, u.translateWriteError(ctx, err)
+	return u.translateWriteError(ctx, err)
 }
 
 // copyDeletion returns errChanged if the destination has newer content.
@@ -203,10 +232,6 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 		return result, fmt.Errorf("destination: %w", err)
 	}
 	write := u.newStampedWrite()
-	write.replaces = present.storedStamp.String()
-	if isUnreadable {
-		write.replaces = stamp.Unreadable
-	}
 	original, body, isCopy, err := u.readOriginal(ctx, present, exists)
 	if body != nil {
 		defer body.Close()
@@ -220,15 +245,29 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 		return result, err
 	case isAbsent && !exists && !lacksStamp:
 		return result, nil
-	case isAbsent && !u.mayDelete && !(u.copiesTombstones && hasRecord):
+	case isAbsent && !u.permitsDeletion(present, original) && !(u.copiesTombstones && hasRecord):
 		return Summary{Extra: 1}, nil
 	case isCopy && maps.Equal(present.tags, original.tags) && !lacksStamp:
 		return Summary{Unchanged: 1}, nil
+	case !isAbsent && (u.RestoresOnlyLost || !u.Overwrites && mayRevert(original, present)):
+		return u.restoreKey(ctx, write, present, exists, original, body)
 	case hasRecord && present.storedStamp.HasNewerContent(original.stamp):
-		return result, errSourceIsOlder
-	case u.IsDryRun:
+		if isRolledBack, err := u.isRolledBack(ctx, u.Source.(*Bucket), original, u.Destination, present); err != nil || isRolledBack {
+			return result, cmp.Or(err, errSourceIsOlder)
+		}
+		write.expected = present.stamp.String()
+	}
+	if u.IsDryRun {
 		return planWrite(isAbsent, isCopy && hasNewerTags, original), nil
-	case isAbsent && present.storedStamp.HasNewerContent(original.stamp):
+	}
+	write.replaces = present.storedStamp.String()
+	if isUnreadable {
+		write.replaces, write.expected = stamp.Unreadable, stamp.Unreadable
+	} else if !u.Overwrites && original.storedStamp.Origin == present.stamp.Origin {
+		write.expected = present.stamp.String() // The destination is the origin of the source, and so has clients.
+	}
+	switch {
+	case isAbsent && !hasRecord && present.storedStamp.HasNewerContent(original.stamp):
 		result, err = u.copyDeletion(ctx, write, present.storedStamp)
 	case isAbsent:
 		result, err = u.copyDeletion(ctx, write, original.stamp)
@@ -249,4 +288,14 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 		u.writeCount++ // That write had no condition, so it may have undone a newer one.
 	}
 	return result, err
+}
+
+// permitsDeletion reports whether present may be deleted although the source has no tombstone. The source has then either reclaimed
+// that, or lost the key. Only the event of a deletion that follows present tells the two apart.
+func (u *keyUpdate) permitsDeletion(present, original description) bool {
+	var sequencer feed.Sequencer
+	if present.storedStamp.Origin == original.stamp.Origin {
+		sequencer = present.storedStamp.GetSequencer()
+	}
+	return u.mayDelete || u.removalSequencer > hex.EncodeToString(sequencer[:])
 }

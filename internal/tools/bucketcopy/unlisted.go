@@ -33,8 +33,7 @@ func (b *Bucket) isMinIO(ctx context.Context) (bool, error) {
 	return strings.HasPrefix(getResponseHeader(page.ResultMetadata).Get("Server"), "MinIO"), nil
 }
 
-// checkListing refuses --delete from a source whose listing may be incomplete. That is the last run of a migration,
-// after whose success the source is given up.
+// checkListing refuses --delete from a source whose listing may be incomplete. Any other such run copies the listed keys before it fails.
 func (j *Job) checkListing(ctx context.Context, source *Bucket) error {
 	if j.Inventory != nil || j.TrustsListing {
 		return nil
@@ -73,7 +72,7 @@ func (j *Job) copyInventoryKey(ctx context.Context, key string, timer *time.Time
 	}
 	update := keyUpdate{Job: j, key: key, timer: timer}
 	result, err := update.updateKey(ctx)
-	result.Unchanged, result.Extra = 0, 0
+	result.Unchanged, result.Extra, result.Kept = 0, 0, 0
 	if j.IsDryRun && result != (Summary{}) && errors.Is(j.requireUnlisted(ctx, key), errUnservedKey) {
 		result = Summary{} // The pass over the listing has counted the same difference.
 	}
@@ -95,9 +94,6 @@ func (j *Job) copyInventoryKey(ctx context.Context, key string, timer *time.Time
 
 // GetWarnings returns the reasons for which the copy may be incomplete although no key has failed. Run must have returned.
 func (j *Job) GetWarnings() (warnings []string) {
-	if j.mayOmitKeys {
-		warnings = append(warnings, "the copy may be incomplete: "+unlistedKeysAdvice)
-	}
 	if s := j.summary; s.AbsentInventoryKeys > 0 {
 		warnings = append(warnings, fmt.Sprintf("the source lacks %d of the inventory's %d keys, such as %q",
 			s.AbsentInventoryKeys, s.AbsentInventoryKeys+s.FoundInventoryKeys, j.absentKeyExample))

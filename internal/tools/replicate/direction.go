@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
-	"ecstore/internal/tools/bucketcopy"
 	"ecstore/internal/tools/feedclient"
 )
 
@@ -28,50 +25,85 @@ func (s *Site) Promote(ctx context.Context, skipsSettings bool) error {
 	if err := s.ensureFeed(ctx); err != nil {
 		return err
 	}
-	// A later cursor would hide the changes since the first promotion from the failback.
-	var promotion *checkpoint
-	var promoted *Site
-	err := s.retryRequest(ctx, "read a cursor", func() (err error) {
-		promotion, promoted, err = s.findPromotion(ctx)
-		return err
-	})
-	if err == nil && promoted != s {
-		_, err = s.writeCheckpoint(ctx, promotionCursorName, cmp.Or(promotion, &checkpoint{position: position{value: feedapi.CursorNow}}))
-	}
-	if err != nil || skipsSettings || s.feed.Prefix != "" {
+	if err := s.retryRequest(ctx, "store the promotion", func() error { return s.storePromotion(ctx) }); err != nil || skipsSettings || s.feed.Prefix != "" {
 		return err
 	}
 	return s.retryRequest(ctx, "enable the lifecycle rules", func() error { return lifecycleSetting.copyValue(ctx, s, s, resumeExpiry) })
 }
 
+// storePromotion makes one attempt. It keeps the position of an earlier promotion, because a later one would hide the changes in
+// between from the failback.
+func (s *Site) storePromotion(ctx context.Context) error {
+	promotion, promoted, err := s.findPromotion(ctx)
+	if err == nil && promoted != s {
+		err = s.storeCheckpoint(ctx, promotionCursorName, cmp.Or(promotion, &checkpoint{position: position{value: feedapi.CursorNow}}))
+	}
+	if err != nil || s.feed.Prefix != "" {
+		return err
+	}
+	// The bucket's promotion applies to the demoted prefixes again.
+	status, err := s.feed.GetStatus(ctx)
+	if feedclient.HasCode(err, s3err.AccessDenied) {
+		return nil
+	}
+	for _, cursor := range status.Cursors {
+		if err == nil && cursor.Name == promotionCursorName && cursor.Prefix != "" {
+			err = s.selectPrefix(cursor.Prefix).storePromotion(ctx)
+		}
+	}
+	return err
+}
+
 // findPromotion makes one attempt to read the promotion cursor of s, or else that of its whole bucket, which a key with a scope
-// cannot read. It also returns the site that has the cursor. Both are nil without one.
+// cannot read. It also returns the site that has the cursor. Both are nil unless s is promoted.
 func (s *Site) findPromotion(ctx context.Context) (*checkpoint, *Site, error) {
 	promotion, err := s.loadCheckpoint(ctx, promotionCursorName)
 	switch {
-	case err != nil:
+	case err != nil || promotion != nil && promotion.IsDemoted:
 		return nil, nil, err
 	case promotion != nil:
 		return promotion, s, nil
-	case s.wholeBucket == nil:
+	}
+	return s.findBucketPromotion(ctx)
+}
+
+// findBucketPromotion is findPromotion for the whole bucket of a site with a prefix.
+func (s *Site) findBucketPromotion(ctx context.Context) (*checkpoint, *Site, error) {
+	if s.feed.Prefix == "" {
 		return nil, nil, nil
 	}
-	promotion, promoted, err := s.wholeBucket.findPromotion(ctx)
+	promotion, promoted, err := s.selectPrefix("").findPromotion(ctx)
 	if feedclient.HasCode(err, s3err.AccessDenied) {
 		err = nil
 	}
 	return promotion, promoted, err
 }
 
+// endPromotion makes one attempt. The promotion of the whole bucket stays, because its other prefixes still need its position.
+func (s *Site) endPromotion(ctx context.Context) error {
+	promotion, _, err := s.findBucketPromotion(ctx)
+	if err != nil {
+		return err
+	} else if promotion == nil {
+		return s.feed.DeleteCursor(ctx, promotionCursorName)
+	}
+	return s.storeCheckpoint(ctx, promotionCursorName, &checkpoint{position: promotion.position, state: state{IsDemoted: true}})
+}
+
+// checkIdentity makes one attempt to confirm that s is still the bucket that readIdentity has found.
+func (s *Site) checkIdentity(ctx context.Context) error {
+	identity, err := s.bucket.ReadIdentity(ctx)
+	if err == nil && identity != s.identity {
+		return fmt.Errorf("%w: the bucket of %s has been replaced; start the command again for a new first copy", errRefused, s.location)
+	}
+	return err
+}
+
 // checkDirection makes one attempt to confirm that the destination is still the same bucket, and no primary.
 func (r *Replicator) checkDirection(ctx context.Context, permitsReverseCursor bool) error {
 	destination := r.Destination
-	identity, err := destination.bucket.ReadIdentity(ctx)
-	if err != nil {
+	if err := destination.checkIdentity(ctx); err != nil {
 		return err
-	}
-	if identity != destination.identity {
-		return fmt.Errorf("%w: the bucket of %s has been replaced; start the command again for a new first copy", errRefused, destination.location)
 	}
 	_, promoted, err := destination.findPromotion(ctx)
 	if err != nil {
@@ -100,6 +132,8 @@ func (r *Replicator) openCheckpoint(ctx context.Context) (*checkpoint, error) {
 		promotion, err = r.Source.readCheckpoint(ctx, promotionCursorName)
 		if err != nil {
 			return nil, err
+		} else if promotion != nil && promotion.IsDemoted {
+			promotion = nil
 		}
 	}
 	if err := r.Destination.retryRequest(ctx, "check the role", func() error {
@@ -113,8 +147,7 @@ func (r *Replicator) openCheckpoint(ctx context.Context) (*checkpoint, error) {
 			return nil, err
 		}
 	}
-	// StopsWhenCurrent precedes a failover, which cannot wait for maxWriteDelay. A delayed write may already have arrived.
-	if (r.Compares || r.StopsWhenCurrent && start.GapTime != nil) && start.ComparedKey == nil {
+	if r.Compares && start.ComparedKey == nil {
 		start.ComparedKey, start.ExtraKeyCount = new(""), 0
 	}
 	if start.IsFailingBack {
@@ -122,7 +155,7 @@ func (r *Replicator) openCheckpoint(ctx context.Context) (*checkpoint, error) {
 		if err := r.Destination.deleteCursor(ctx, r.Source.formatCursorName()); err != nil {
 			return nil, err
 		}
-		if err := r.Source.deleteCursor(ctx, promotionCursorName); err != nil {
+		if err := r.Source.retryRequest(ctx, "end the promotion", func() error { return r.Source.endPromotion(ctx) }); err != nil {
 			return nil, err
 		}
 		start.IsFailingBack = false
@@ -139,9 +172,12 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 	if promotion != nil && reverse != nil {
 		return r.beginFailback(ctx, promotion, reverse)
 	}
-	isEmpty, err := r.Destination.bucket.IsEmpty(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", r.Destination.location, err)
+	var isEmpty bool
+	if err := r.Destination.retryRequest(ctx, "list the keys", func() (err error) {
+		isEmpty, err = r.Destination.bucket.IsEmpty(ctx)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	if !isEmpty && !r.Overwrites {
 		return nil, fmt.Errorf("%w: %s has objects, which the first copy would replace; check the direction, and pass --overwrite", errRefused, r.Destination.location)
@@ -153,78 +189,4 @@ func (r *Replicator) beginReplication(ctx context.Context, promotion *checkpoint
 	start := newGapCheckpoint()
 	start.WasEmpty = isEmpty
 	return r.Source.writeCheckpoint(ctx, r.cursorName, start)
-}
-
-// beginFailback gives each key that the destination has changed since reverse the state of the source. The source's feed has
-// all other differences.
-func (r *Replicator) beginFailback(ctx context.Context, promotion, reverse *checkpoint) (*checkpoint, error) {
-	// Storing the cursor again yields the destination's time, which its watermarks have. This machine's clock can be behind that.
-	reverse, err := r.Destination.writeCheckpoint(ctx, r.Source.formatCursorName(), reverse)
-	if err != nil {
-		return nil, err
-	}
-	job := r.newJob()
-	job.IsDryRun, job.ReportChange = !r.Overwrites, func(_, key string) { r.ReportDiscardedKey(key) }
-	start := &checkpoint{position: promotion.position, state: state{IsFailingBack: true}}
-	start.FailingKeys, err = r.compareUnreplicatedKeys(ctx, job, reverse)
-	hasExpired := feedclient.HasCode(err, s3err.CursorExpired)
-	if err != nil && !hasExpired {
-		return nil, err
-	}
-	summary := job.GetSummary()
-	differenceCount := summary.Copied + summary.Retagged + summary.Deleted + int64(len(start.FailingKeys))
-	needsComparison := hasExpired || reverse.ComparedKey != nil || reverse.GapTime != nil || reverse.ExtraKeyCount > 0
-	for _, failing := range start.FailingKeys {
-		r.ReportDiscardedKey(failing.Key)
-	}
-	switch {
-	case needsComparison && !r.Overwrites:
-		return nil, fmt.Errorf("%w: the feed of %s does not show all unreplicated changes, because it has lost events or a comparison was unfinished, not yet repeated or found extra keys; review them with `ecstore copy --dry-run --delete`, and pass --overwrite to compare all keys",
-			errRefused, r.Destination.location)
-	case differenceCount > 0 && !r.Overwrites:
-		return nil, fmt.Errorf("%w: %s has changed the %d printed keys after their last replication; save what you need of them, and pass --overwrite to discard those changes",
-			errRefused, r.Destination.location, differenceCount)
-	case needsComparison:
-		start.ComparedKey = new("")
-	}
-	r.Logger.Info("starting the failback", "cursor", r.cursorName, "discarded_keys", differenceCount)
-	return r.Source.writeCheckpoint(ctx, r.cursorName, start)
-}
-
-// compareUnreplicatedKeys returns the keys that it could not compare.
-func (r *Replicator) compareUnreplicatedKeys(ctx context.Context, job *bucketcopy.Job, reverse *checkpoint) ([]failingKey, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	workers, ctx := errgroup.WithContext(ctx)
-	q := newQueue(ctx, maxQueuedKeys, position{})
-	r.startWorkers(ctx, workers, job, q, nil)
-	// A key with several events would otherwise be reported several times. The events span about the lag at the failover.
-	isAdded := map[string]bool{}
-	addKeys := func(count int, getKey func(int) string) {
-		var works []work
-		for index := range count {
-			if key := getKey(index); !isAdded[key] {
-				isAdded[key], works = true, append(works, work{key: key, mayDelete: true})
-			}
-		}
-		q.addBatch(works, position{})
-	}
-	addKeys(len(reverse.FailingKeys), func(index int) string { return reverse.FailingKeys[index].Key })
-	var readError error
-	for next := reverse.position; readError == nil && next.watermark.Before(reverse.storedTime); {
-		var page *feedapi.Page
-		page, readError = r.Destination.readPage(ctx, next.value)
-		if readError == nil {
-			addKeys(len(page.Events), func(index int) string { return page.Events[index].Key[len(r.Destination.feed.Prefix):] })
-			next = position{page.Cursor, page.Watermark}
-		}
-	}
-	q.waitForBatches()
-	failingKeys, interruption := q.getProgress().failingKeys, context.Cause(ctx)
-	cancel()
-	_ = workers.Wait() // The first error of a worker is the interruption.
-	if interruption != nil {
-		return nil, interruption
-	}
-	return failingKeys, readError
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"ecstore/internal/s3api/feedapi"
 )
 
 const (
@@ -28,8 +30,10 @@ type work struct {
 	hasOnlyTags bool
 	// isNew says that a comparison need not read the destination, which was empty at its start.
 	isNew bool
-	// mayDelete says that the key has had an event, or that the operator has permitted its deletion.
+	// mayDelete says that the operator has permitted the deletion of the key.
 	mayDelete bool
+	// removalSequencer is the highest of the events of deletions, or empty.
+	removalSequencer string
 }
 
 func (w *work) merge(other *work) {
@@ -37,12 +41,19 @@ func (w *work) merge(other *work) {
 		w.sequencer = other.sequencer
 	}
 	w.hasOnlyTags, w.mayDelete = w.hasOnlyTags && other.hasOnlyTags, w.mayDelete || other.mayDelete
+	w.removalSequencer = max(w.removalSequencer, other.removalSequencer)
 }
 
 // position is a cursor of the feed with its watermark, or the last key of a part of a listing.
 type position struct {
 	value     string
 	watermark time.Time
+	// segments is empty unless value stems from a page.
+	segments feedapi.Position
+}
+
+func getPagePosition(page *feedapi.Page) position {
+	return position{page.Cursor, page.Watermark, page.Position}
 }
 
 // batch is the work that precedes a position.
@@ -64,9 +75,10 @@ type task struct {
 
 // failingKey is the stored form of a task that no batch waits for.
 type failingKey struct {
-	Key       string    `json:"key"`
-	Since     time.Time `json:"since"`
-	MayDelete bool      `json:"may_delete,omitempty"`
+	Key              string    `json:"key"`
+	Since            time.Time `json:"since"`
+	MayDelete        bool      `json:"may_delete,omitempty"`
+	RemovalSequencer string    `json:"removal_sequencer,omitempty"`
 }
 
 // queue runs one attempt at a time for each key, and merges the work that waits. It is safe for concurrent use.
@@ -135,11 +147,11 @@ func (q *queue) addFailingKeys(keys []failingKey) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range keys {
-		if t := q.failing[key.Key]; t != nil {
-			t.mayDelete = t.mayDelete || key.MayDelete
+		t := &task{work: work{key: key.Key, mayDelete: key.MayDelete, removalSequencer: key.RemovalSequencer}, failingSince: key.Since, failureCount: maxBlockingFailures}
+		if earlier := q.failing[key.Key]; earlier != nil {
+			earlier.merge(&t.work)
 			continue
 		}
-		t := &task{work: work{key: key.Key, mayDelete: key.MayDelete}, failingSince: key.Since, failureCount: maxBlockingFailures}
 		q.failing[t.key] = t
 		q.startTask(t)
 	}
@@ -238,7 +250,7 @@ func (q *queue) getProgress() progress {
 	defer q.mutex.Unlock()
 	p := progress{passed: q.passed, queuedCount: len(q.tasks)}
 	for _, t := range q.failing {
-		p.failingKeys = append(p.failingKeys, failingKey{t.key, t.failingSince, t.mayDelete})
+		p.failingKeys = append(p.failingKeys, failingKey{t.key, t.failingSince, t.mayDelete, t.removalSequencer})
 	}
 	slices.SortFunc(p.failingKeys, func(a, b failingKey) int { return strings.Compare(a.Key, b.Key) })
 	return p

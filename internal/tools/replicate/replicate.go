@@ -28,17 +28,10 @@ const (
 	// supervisionInterval is that of the check of the direction, and of the copy of the settings.
 	supervisionInterval = 5 * time.Second
 	comparisonBatchSize = 100
-	// maxWriteDelay exceeds the time from the signing of a write to its effect. A signature is valid for 15 minutes, the
-	// signer's clock can be 15 minutes ahead, and the remainder covers the body and the commit.
-	maxWriteDelay = 35 * time.Minute
 )
 
-var (
-	// errCurrent ends a run with StopsWhenCurrent.
-	errCurrent = errors.New("the destination is current")
-	// errRepetitionDue ends a session once maxWriteDelay has passed since state.GapTime.
-	errRepetitionDue = errors.New("the comparison has to be repeated")
-)
+// errCurrent ends a run with StopsWhenCurrent.
+var errCurrent = errors.New("the destination is current")
 
 // Config configures a Replicator.
 type Config struct {
@@ -49,7 +42,8 @@ type Config struct {
 	Overwrites bool
 	// Compares starts a comparison of all keys, unless one is in progress.
 	Compares bool
-	// DeletesExtraKeys lets a comparison delete a key of which the source has neither an object nor a tombstone.
+	// DeletesExtraKeys lets the comparison with which the run starts delete a key of which the source has neither an object nor a
+	// tombstone. A later one follows lost events, and so possibly lost objects.
 	DeletesExtraKeys bool
 	SkipsSettings    bool
 	// StopsWhenCurrent ends Run once the destination has every change from before its start.
@@ -63,7 +57,6 @@ type Config struct {
 type Replicator struct {
 	Config
 	cursorName string
-	startTime  time.Time
 	// changeJob and comparisonJob count the results of the two queues.
 	changeJob, comparisonJob *bucketcopy.Job
 	// session is nil until the first checkpoint has been read.
@@ -77,6 +70,9 @@ type session struct {
 	start                *checkpoint
 	changes, comparisons *queue
 	recent               recentStamps
+	deletesExtraKeys     bool
+	// target is nil until it is known, and without StopsWhenCurrent.
+	target atomic.Pointer[feedTarget]
 	// isComparing is cleared once all batches of comparisons are passed.
 	isComparing atomic.Bool
 	// extraKeyOffset is added to the count of Replicator.comparisonJob, which includes earlier sessions.
@@ -85,14 +81,15 @@ type session struct {
 
 // New returns a Replicator that is ready for Run.
 func New(config Config) *Replicator {
-	r := &Replicator{Config: config, startTime: time.Now(), keyWarnings: rate.Sometimes{First: 10, Interval: time.Second}}
+	r := &Replicator{Config: config, keyWarnings: rate.Sometimes{First: 10, Interval: time.Second}}
 	r.changeJob, r.comparisonJob = r.newJob(), r.newJob()
 	r.changeJob.EnableStamps()
+	r.Destination.bucket.IsReplica = true
 	return r
 }
 
 func (r *Replicator) newJob() *bucketcopy.Job {
-	return &bucketcopy.Job{Source: r.Source.bucket, Destination: r.Destination.bucket}
+	return &bucketcopy.Job{Source: r.Source.bucket, Destination: r.Destination.bucket, Overwrites: true}
 }
 
 // Run retries every failure that can end. It returns the others, the error of ctx, or nil because of StopsWhenCurrent.
@@ -108,24 +105,25 @@ func (r *Replicator) Run(ctx context.Context) error {
 	if err := r.Source.retryRequest(ctx, "copy the settings", func() error { return r.copySettings(ctx) }); err != nil {
 		return fmt.Errorf("%w; --skip-settings replicates only the objects", err)
 	}
-	for target := start.storedTime; ; {
-		err = r.runSession(ctx, start, target)
-		current := r.getCheckpoint()
-		next := &checkpoint{position: current.position, state: state{ComparedKey: new(""), FailingKeys: current.FailingKeys}}
-		switch {
-		case errors.Is(err, errCurrent):
-			if current.GapTime != nil {
-				r.Logger.Warn("a delayed write can still arrive; run the command again after its deadline", "deadline", current.GapTime.Add(maxWriteDelay))
-			}
+	if err := r.Destination.joinRun(ctx); err != nil {
+		return err
+	}
+	for deletesExtraKeys := r.DeletesExtraKeys; ; deletesExtraKeys = false {
+		err = r.runSession(ctx, start, deletesExtraKeys)
+		if errors.Is(err, errCurrent) {
 			return nil
-		case errors.Is(err, errRepetitionDue):
-			r.Logger.Info("all keys will be compared again, because no delayed write can follow the last comparison any more")
-		case feedclient.HasCode(err, s3err.CursorExpired):
-			r.Logger.Warn("the change feed has lost events, so all keys will be compared", "error", err)
-			next = newGapCheckpoint()
-			next.FailingKeys = current.FailingKeys
-		default:
+		} else if !feedclient.HasCode(err, s3err.CursorExpired) {
 			return err
+		}
+		r.Logger.Warn("the change feed has lost events, so all keys will be compared", "error", err)
+		if err := r.Source.retryRequest(ctx, "find the bucket", func() error { return r.Source.checkIdentity(ctx) }); err != nil {
+			return err
+		}
+		next := newGapCheckpoint()
+		next.FailingKeys = r.getCheckpoint().FailingKeys
+		// The source may have lost objects since the operator has permitted these deletions.
+		for index := range next.FailingKeys {
+			next.FailingKeys[index].MayDelete = false
 		}
 		start, err = r.Source.writeCheckpoint(ctx, r.cursorName, next)
 		if err != nil {
@@ -152,10 +150,11 @@ func (r *Replicator) checkLocations(ctx context.Context) error {
 	return nil
 }
 
-// runSession always returns an error. With StopsWhenCurrent, that is errCurrent once the watermark has passed target.
-func (r *Replicator) runSession(ctx context.Context, start *checkpoint, target time.Time) error {
+// runSession always returns an error. With StopsWhenCurrent, that is errCurrent once the destination has every earlier change.
+func (r *Replicator) runSession(ctx context.Context, start *checkpoint, deletesExtraKeys bool) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	s := &session{start: start, changes: newQueue(ctx, maxQueuedKeys, start.position), extraKeyOffset: start.ExtraKeyCount - r.comparisonJob.GetSummary().Extra}
+	s.deletesExtraKeys = deletesExtraKeys
 	s.changes.addFailingKeys(start.FailingKeys)
 	s.comparisons = newQueue(ctx, 2*r.Concurrency, position{value: aws.ToString(start.ComparedKey)})
 	s.isComparing.Store(start.ComparedKey != nil)
@@ -166,7 +165,16 @@ func (r *Replicator) runSession(ctx context.Context, start *checkpoint, target t
 		tasks.Go(func() error { return r.compareAllKeys(ctx, s) })
 	}
 	tasks.Go(func() error { return r.followFeed(ctx, s) })
-	tasks.Go(func() error { return r.storeCheckpoints(ctx, target) })
+	if r.StopsWhenCurrent {
+		tasks.Go(func() error {
+			target, err := r.Source.readTarget(ctx, start)
+			if err == nil {
+				s.target.Store(target)
+			}
+			return err
+		})
+	}
+	tasks.Go(func() error { return r.storeCheckpoints(ctx, s) })
 	tasks.Go(func() error { return r.superviseDestination(ctx) })
 	return tasks.Wait()
 }
@@ -187,14 +195,22 @@ func (r *Replicator) followFeed(ctx context.Context, s *session) error {
 		works := make([]work, len(page.Events))
 		for index, event := range page.Events {
 			hasOnlyTags := event.Type == feedapi.TypeTagged || event.Type == feedapi.TypeUntagged
-			works[index] = work{key: event.Key[len(r.Source.feed.Prefix):], sequencer: event.Sequencer, hasOnlyTags: hasOnlyTags, mayDelete: true}
+			works[index] = work{key: event.Key[len(r.Source.feed.Prefix):], sequencer: event.Sequencer, hasOnlyTags: hasOnlyTags}
+			if event.Type.IsRemoval() {
+				works[index].removalSequencer = event.Sequencer
+			}
 		}
-		s.changes.addBatch(works, position{page.Cursor, page.Watermark})
+		s.changes.addBatch(works, getPagePosition(page))
 		cursor = page.Cursor
 	}
 }
 
+// compareAllKeys writes nothing for a key that is equal or absent on both sides, and the cursor may have skipped its events. No stamp
+// would then refuse a delayed write of a state in between, so it fences all earlier writes first.
 func (r *Replicator) compareAllKeys(ctx context.Context, s *session) error {
+	if err := r.Destination.fenceWrites(ctx); err != nil {
+		return err
+	}
 	listedKey := *s.start.ComparedKey
 	if err := r.Source.retryRequest(ctx, "list the keys", func() error {
 		var works []work
@@ -207,7 +223,7 @@ func (r *Replicator) compareAllKeys(ctx context.Context, s *session) error {
 			if err != nil {
 				return err
 			}
-			listedKey, works = key, append(works, work{key: key, isNew: s.start.WasEmpty, mayDelete: r.DeletesExtraKeys})
+			listedKey, works = key, append(works, work{key: key, isNew: s.start.WasEmpty, mayDelete: s.deletesExtraKeys})
 			if len(works) == comparisonBatchSize {
 				addBatch()
 			}
@@ -223,7 +239,7 @@ func (r *Replicator) compareAllKeys(ctx context.Context, s *session) error {
 	s.isComparing.Store(false)
 	r.Logger.Info("all keys have been compared")
 	if extraKeyCount := r.getCheckpoint().ExtraKeyCount; extraKeyCount > 0 {
-		r.Logger.Warn("the destination has keys that the source lacks and may have lost; review them with `ecstore copy --dry-run --delete`, and remove them with --compare --delete",
+		r.Logger.Warn("the destination has keys that the source lacks and may have lost; review them with `ecstore copy --dry-run --delete`, and then restore them with `ecstore copy --only-lost`, or remove them with --compare --delete",
 			"count", extraKeyCount)
 	}
 	return nil
@@ -236,7 +252,6 @@ func (r *Replicator) getCheckpoint() *checkpoint {
 	isComparing, changes, comparisons := s.isComparing.Load(), s.changes.getProgress(), s.comparisons.getProgress()
 	current := &checkpoint{position: changes.passed, state: state{
 		FailingKeys: append(changes.failingKeys, comparisons.failingKeys...), ExtraKeyCount: s.extraKeyOffset + r.comparisonJob.GetSummary().Extra,
-		GapTime: s.start.GapTime,
 	}}
 	if isComparing {
 		current.ComparedKey, current.WasEmpty = &comparisons.passed.value, s.start.WasEmpty
@@ -245,7 +260,7 @@ func (r *Replicator) getCheckpoint() *checkpoint {
 }
 
 // storeCheckpoints continues while the source cannot store them, because they only save work after a crash.
-func (r *Replicator) storeCheckpoints(ctx context.Context, target time.Time) error {
+func (r *Replicator) storeCheckpoints(ctx context.Context, s *session) error {
 	for interruptible.Sleep(ctx, checkpointInterval) {
 		current := r.getCheckpoint()
 		// A failback deletes the cursor, and this run must not bring it back.
@@ -255,26 +270,27 @@ func (r *Replicator) storeCheckpoints(ctx context.Context, target time.Time) err
 		} else if err == nil {
 			err = r.Source.storeCheckpoint(ctx, r.cursorName, current)
 		}
-		switch {
+		switch target := s.target.Load(); {
 		case ctx.Err() != nil:
 		case err != nil && !isTransient(err):
 			return fmt.Errorf("store the cursor: %w", err)
 		case err != nil:
 			r.Logger.Warn("the cursor could not be stored, which will be retried", "error", err)
 		case current.ComparedKey != nil:
-		case current.GapTime != nil && current.watermark.Sub(*current.GapTime) > maxWriteDelay:
-			return errRepetitionDue
-		case r.StopsWhenCurrent && current.watermark.After(target):
-			return describeCompletion(current)
+		case target != nil && target.isReachedBy(current.position):
+			return r.describeCompletion(current)
 		}
 	}
 	return ctx.Err()
 }
 
-// describeCompletion returns errCurrent unless a key keeps failing.
-func describeCompletion(current *checkpoint) error {
-	if len(current.FailingKeys) > 0 {
+// describeCompletion returns errCurrent unless a key keeps failing, or has not been deleted as requested.
+func (r *Replicator) describeCompletion(current *checkpoint) error {
+	switch {
+	case len(current.FailingKeys) > 0:
 		return fmt.Errorf("the destination is current, except for %d keys that keep failing, such as %q", len(current.FailingKeys), current.FailingKeys[0].Key)
+	case r.DeletesExtraKeys && current.ExtraKeyCount > 0:
+		return fmt.Errorf("the destination is current, but has kept %d keys that the source lacks and may have lost; review them, and repeat the command with --compare --delete", current.ExtraKeyCount)
 	}
 	return errCurrent
 }
@@ -288,7 +304,8 @@ func (r *Replicator) superviseDestination(ctx context.Context) error {
 			cancel()
 			return fmt.Errorf("check %s: %w", r.Destination.location, err)
 		} else if err == nil {
-			err = r.copySettings(attemptCtx)
+			// No write succeeds while the record of runs is lost.
+			err = errors.Join(r.copySettings(attemptCtx), r.Destination.bucket.JoinRun(attemptCtx))
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {

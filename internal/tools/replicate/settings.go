@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,19 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/tools/bucketcopy"
 )
+
+// expiryDrainTime exceeds the 3 s for which expiry relies on the rules that it has read, and the deadline of its last deletion.
+const expiryDrainTime = 9 * time.Second
 
 // setting is one part of a bucket's configuration. The zero T stands for a bucket without it.
 type setting[T any] struct {
@@ -54,10 +60,14 @@ func (s setting[T]) copyValue(ctx context.Context, source, destination *Site, co
 
 func keepValue[T any](value T) T { return value }
 
+func (r *Replicator) copiesSettings() bool {
+	return !r.SkipsSettings && r.Source.feed.Prefix == "" && r.Destination.feed.Prefix == ""
+}
+
 // copySettings makes one attempt.
 func (r *Replicator) copySettings(ctx context.Context) error {
 	source, destination := r.Source, r.Destination
-	if r.SkipsSettings || source.feed.Prefix != "" || destination.feed.Prefix != "" {
+	if !r.copiesSettings() {
 		return nil
 	}
 	from, to := "arn:aws:s3:::"+source.feed.Bucket, "arn:aws:s3:::"+destination.feed.Bucket
@@ -65,7 +75,68 @@ func (r *Replicator) copySettings(ctx context.Context) error {
 		policySetting.copyValue(ctx, source, destination, strings.NewReplacer(from+`"`, to+`"`, from+"/", to+"/", from+`\/`, to+`\/`).Replace),
 		publicListingSetting.copyValue(ctx, source, destination, keepValue),
 		corsSetting.copyValue(ctx, source, destination, keepValue),
-		lifecycleSetting.copyValue(ctx, source, destination, suspendExpiry))
+		destination.suspendRulesOf(ctx, source))
+}
+
+// suspendRulesOf makes one attempt to give s the suspended lifecycle rules of source. If s refuses them, it loses its own, because a
+// promotion would enable those, and they may expire what the source now keeps.
+func (s *Site) suspendRulesOf(ctx context.Context, source *Site) error {
+	err := lifecycleSetting.copyValue(ctx, source, s, suspendExpiry)
+	if response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse && response.HTTPStatusCode() == http.StatusBadRequest && source != s {
+		return errors.Join(err, lifecycleSetting.copyValue(ctx, s, s, func([]types.LifecycleRule) []types.LifecycleRule { return nil }))
+	}
+	return err
+}
+
+// stopExpiry returns once no lifecycle rule deletes a current object of the destination, and reports whether one may have done so
+// until then. It refuses a rule that the replicator must not change.
+func (r *Replicator) stopExpiry(ctx context.Context) (hadExpiry bool, _ error) {
+	destination := r.Destination
+	err := destination.retryRequest(ctx, "suspend the lifecycle rules", func() error {
+		rules, err := lifecycleSetting.readValue(ctx, destination)
+		if err != nil {
+			return err
+		}
+		for _, rule := range rules {
+			prefix := getRulePrefix(rule)
+			if !strings.HasPrefix(prefix, destination.feed.Prefix) && !strings.HasPrefix(destination.feed.Prefix, prefix) {
+				continue
+			}
+			// A rule may have been disabled a moment ago, by the operator or by an interrupted failback.
+			hadExpiry = hadExpiry || expiresCurrentObjects(rule)
+			if expiresCurrentObjects(rule) && rule.Status == types.ExpirationStatusEnabled && !r.copiesSettings() {
+				return fmt.Errorf("%w: the lifecycle rule %q of %s deletes objects that the failback would not copy again; disable it, and repeat the command",
+					errRefused, aws.ToString(rule.ID), destination.location)
+			}
+		}
+		if !r.copiesSettings() {
+			return nil
+		}
+		return destination.suspendRulesOf(ctx, destination)
+	})
+	if bucketcopy.IsAccessError(err) && !r.copiesSettings() {
+		r.Logger.Warn("the key may not read the lifecycle rules of the destination; none of them may expire its objects", "error", err)
+		return false, nil
+	}
+	if err == nil && hadExpiry {
+		interruptible.Sleep(ctx, expiryDrainTime)
+	}
+	return hadExpiry, cmp.Or(err, ctx.Err())
+}
+
+func expiresCurrentObjects(rule types.LifecycleRule) bool {
+	return rule.Expiration != nil && (rule.Expiration.Days != nil || rule.Expiration.Date != nil)
+}
+
+func getRulePrefix(rule types.LifecycleRule) string {
+	switch filter := rule.Filter; {
+	case filter == nil:
+		return "" // The older form of a prefix is not examined, so such a rule counts for every key.
+	case filter.And != nil:
+		return aws.ToString(filter.And.Prefix)
+	default:
+		return aws.ToString(filter.Prefix)
+	}
 }
 
 var policySetting = setting[string]{
@@ -152,7 +223,7 @@ const (
 // replicated. The destination's own would delete objects for which the source has meanwhile lost the rule, or changed the tags.
 func suspendExpiry(rules []types.LifecycleRule) (converted []types.LifecycleRule) {
 	for _, rule := range rules {
-		if rule.Status != types.ExpirationStatusEnabled || rule.Expiration == nil || rule.Expiration.Days == nil && rule.Expiration.Date == nil {
+		if rule.Status != types.ExpirationStatusEnabled || !expiresCurrentObjects(rule) {
 			converted = append(converted, rule)
 			continue
 		}

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/cenkalti/backoff/v5"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/s3err"
 	"ecstore/internal/tools/bucketcopy"
@@ -34,8 +36,6 @@ type Site struct {
 	logger   *slog.Logger
 	// identity is that of the bucket, from readIdentity.
 	identity string
-	// wholeBucket is the site without its prefix, or nil if it has none.
-	wholeBucket *Site
 }
 
 // OpenSite takes the text of a location.Location, and sends no request.
@@ -49,11 +49,16 @@ func OpenSite(location, region string, credentials aws.Credentials, logger *slog
 	if err != nil {
 		return nil, err
 	}
-	site := &Site{location: location, bucket: bucket, feed: feed, logger: logger}
-	if feed.Prefix != "" {
-		site.wholeBucket, err = OpenSite(strings.TrimSuffix(location, "/"+feed.Prefix), region, credentials, logger)
+	return &Site{location: location, bucket: bucket, feed: feed, logger: logger}, nil
+}
+
+// selectPrefix returns a site for the cursors of another prefix of the bucket. It has no objects.
+func (s *Site) selectPrefix(prefix string) *Site {
+	location := strings.TrimSuffix(s.location, "/"+s.feed.Prefix)
+	if prefix != "" {
+		location += "/" + prefix
 	}
-	return site, err
+	return &Site{location: location, feed: s.feed.SelectPrefix(prefix), logger: s.logger}
 }
 
 // retryRequest calls send until it succeeds, or fails for a reason that a retry cannot remove.
@@ -106,9 +111,10 @@ type state struct {
 	// ExtraKeyCount counts the keys that the latest comparison has found only in the destination, and has kept.
 	ExtraKeyCount int64        `json:"extra_key_count,omitempty"`
 	FailingKeys   []failingKey `json:"failing_keys,omitempty"`
-	// GapTime is the source's time at which the cursor has skipped events. Without them, nothing refuses a delayed write of a key that
-	// has changed back, so a comparison has to begin maxWriteDelay later. That sets it to nil. The zero time stands for that of the write.
+	// GapTime is set only by the release of cluster version 4, whose writes have no token. It asks for one more comparison.
 	GapTime *time.Time `json:"gap_time,omitempty"`
+	// IsDemoted, in the promotion cursor of a prefix, says that a failback has exempted the prefix from the promotion of its bucket.
+	IsDemoted bool `json:"is_demoted,omitempty"`
 	// IsFailingBack says that the cursors of the earlier direction have yet to be deleted.
 	IsFailingBack bool `json:"is_failing_back,omitempty"`
 }
@@ -121,10 +127,10 @@ type checkpoint struct {
 	storedTime time.Time
 }
 
-// newGapCheckpoint skips all earlier events, and so compares all keys now and after maxWriteDelay. The new cursor precedes the listings,
-// which therefore show every change that has no event after it. Even an empty destination can get a delayed write of an earlier replicator.
+// newGapCheckpoint skips all earlier events, and so compares all keys. The new cursor precedes the listings, which therefore show
+// every change that has no event after it.
 func newGapCheckpoint() *checkpoint {
-	return &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new(""), GapTime: new(time.Time)}}
+	return &checkpoint{position: position{value: feedapi.CursorNow}, state: state{ComparedKey: new("")}}
 }
 
 // loadCheckpoint makes one attempt, and returns nil if the site has no such cursor.
@@ -134,12 +140,12 @@ func (s *Site) loadCheckpoint(ctx context.Context, name string) (*checkpoint, er
 		return nil, nil
 	}
 	// A write that overlaps another, such as that of a second replicator, is dated a second earlier.
-	loaded := &checkpoint{position: position{stored.Cursor, stored.Watermark}, storedTime: stored.StoredTime.Add(time.Second)}
+	loaded := &checkpoint{position: position{value: stored.Cursor, watermark: stored.Watermark}, storedTime: stored.StoredTime.Add(time.Second)}
 	if err == nil && stored.State != nil {
 		err = json.Unmarshal(stored.State, &loaded.state)
 	}
-	if loaded.GapTime != nil && loaded.GapTime.IsZero() {
-		loaded.GapTime = &stored.StoredTime
+	if loaded.GapTime != nil {
+		loaded.ComparedKey, loaded.GapTime = cmp.Or(loaded.ComparedKey, new("")), nil
 	}
 	return loaded, err
 }
@@ -190,6 +196,47 @@ func (s *Site) ensureFeed(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// feedTarget follows an event of every change from before some moment.
+type feedTarget struct {
+	segments feedapi.Position
+	// storedTime stands for segments below cluster version 5.
+	storedTime time.Time
+}
+
+func (t *feedTarget) isReachedBy(p position) bool {
+	if len(t.segments) == 0 {
+		return p.watermark.After(t.storedTime)
+	}
+	return p.segments.Covers(t.segments)
+}
+
+// readTarget takes a checkpoint that has just been stored in s, and returns the target for that moment.
+func (s *Site) readTarget(ctx context.Context, stored *checkpoint) (*feedTarget, error) {
+	target := &feedTarget{storedTime: stored.storedTime}
+	return target, s.retryRequest(ctx, "find the end of the change feed", func() (err error) {
+		target.segments, err = s.feed.ReadCurrentPosition(ctx)
+		return err
+	})
+}
+
+// joinRun gives the writes to s a token, by which a later comparison can fence them.
+func (s *Site) joinRun(ctx context.Context) error {
+	return s.retryRequest(ctx, "join the copy run", func() error { return s.bucket.JoinRun(ctx) })
+}
+
+// fenceWrites returns once s refuses every write whose state was read from the source before the call.
+func (s *Site) fenceWrites(ctx context.Context) error {
+	var delay time.Duration
+	if err := s.retryRequest(ctx, "register a copy run", func() (err error) {
+		delay, err = s.bucket.RegisterRun(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	interruptible.Sleep(ctx, delay)
+	return ctx.Err()
 }
 
 func (s *Site) readPage(ctx context.Context, cursor string) (page *feedapi.Page, _ error) {

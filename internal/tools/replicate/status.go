@@ -1,7 +1,7 @@
 package replicate
 
 import (
-	"cmp"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,30 +14,30 @@ import (
 type Status struct {
 	// Summary counts the keys since the start of the process.
 	bucketcopy.Summary
-	// Lag is the age of the oldest change that the destination may lack, apart from the keys after ComparedKey.
-	Lag time.Duration
-	// ComparedKey is nil unless a comparison is in progress, or waits for its repetition.
+	// Lag is the age of the oldest change that the destination may lack, apart from the keys after ComparedKey. It is nil while that is unknown.
+	Lag *time.Duration
+	// ComparedKey is nil unless a comparison is in progress.
 	ComparedKey                                 *string
 	QueuedCount, FailingKeyCount, ExtraKeyCount int64
 }
 
 // GetStatus may be called at any time.
 func (r *Replicator) GetStatus() Status {
-	status := Status{Summary: r.changeJob.GetSummary(), Lag: time.Since(r.startTime)}
+	status := Status{Summary: r.changeJob.GetSummary()}
 	status.Add(r.comparisonJob.GetSummary())
 	s := r.session.Load()
 	if s == nil {
 		return status
 	}
 	current := r.getCheckpoint()
-	status.Lag = max(time.Since(cmp.Or(current.watermark, r.startTime)), 0)
-	for _, failing := range current.FailingKeys {
-		status.Lag = max(status.Lag, time.Since(failing.Since))
+	if !current.watermark.IsZero() {
+		lag := max(time.Since(current.watermark), 0)
+		for _, failing := range current.FailingKeys {
+			lag = max(lag, time.Since(failing.Since))
+		}
+		status.Lag = &lag
 	}
 	status.ComparedKey, status.ExtraKeyCount = current.ComparedKey, current.ExtraKeyCount
-	if current.GapTime != nil {
-		status.ComparedKey = cmp.Or(current.ComparedKey, new(""))
-	}
 	status.QueuedCount, status.FailingKeyCount = int64(s.changes.getProgress().queuedCount), int64(len(current.FailingKeys))
 	return status
 }
@@ -52,11 +52,16 @@ func (r *Replicator) RegisterMetrics(registerer prometheus.Registerer) {
 	addCounter := func(name, help string, labels prometheus.Labels, get func(Status) int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels}, func() float64 { return float64(get(r.GetStatus())) })
 	}
-	addGauge("lag_seconds", "Age of the oldest change that the destination may lack, apart from a comparison in progress.", func(s Status) float64 { return s.Lag.Seconds() })
+	addGauge("lag_seconds", "Age of the oldest change that the destination may lack, apart from a comparison in progress. It is infinite while that is unknown.", func(s Status) float64 {
+		if s.Lag == nil {
+			return math.Inf(1)
+		}
+		return s.Lag.Seconds()
+	})
 	addGauge("queued_keys", "Changed keys that wait or are in progress.", func(s Status) float64 { return float64(s.QueuedCount) })
 	addGauge("failing_keys", "Keys that keep failing, and are stored with the cursor.", func(s Status) float64 { return float64(s.FailingKeyCount) })
 	addGauge("extra_keys", "Keys that the latest comparison has found only in the destination, and has kept.", func(s Status) float64 { return float64(s.ExtraKeyCount) })
-	addGauge("comparison_in_progress", "1 during the first copy or another comparison of all keys, and until its repetition.", func(s Status) float64 {
+	addGauge("comparison_in_progress", "1 during the first copy or another comparison of all keys.", func(s Status) float64 {
 		if s.ComparedKey != nil {
 			return 1
 		}

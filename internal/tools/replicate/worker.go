@@ -35,19 +35,21 @@ func (r *Replicator) runWorker(ctx context.Context, job *bucketcopy.Job, q *queu
 }
 
 func attemptTask(ctx context.Context, job *bucketcopy.Job, t *task, recent *recentStamps) error {
+	change := bucketcopy.Change{Key: t.key, MayDelete: t.mayDelete, RemovalSequencer: t.removalSequencer}
 	if t.isNew && t.failureCount == 0 {
-		_, err := job.CopyChange(ctx, bucketcopy.Change{Key: t.key, MayDelete: t.mayDelete})
+		_, err := job.CopyChange(ctx, change)
 		return err
 	}
 	if t.sequencer == "" || t.failureCount >= comparedFailureCount {
-		// The write of a failed attempt can still take effect.
-		return job.CompareKey(ctx, bucketcopy.Change{Key: t.key, MayDelete: t.mayDelete, RequiresStamp: t.failureCount > 0})
+		change.RequiresStamp = t.failureCount > 0 // The write of a failed attempt can still take effect.
+		return job.CompareKey(ctx, change)
 	}
 	copied := recent.getStamp(t.key)
 	if sequencer := copied.GetSequencer(); !copied.IsZero() && t.sequencer <= hex.EncodeToString(sequencer[:]) {
 		return nil // An earlier attempt has read the state of the event, or a newer one.
 	}
-	copied, err := job.CopyChange(ctx, bucketcopy.Change{Key: t.key, HasOnlyTags: t.hasOnlyTags, MayDelete: t.mayDelete, Copied: copied})
+	change.HasOnlyTags, change.Copied = t.hasOnlyTags, copied
+	copied, err := job.CopyChange(ctx, change)
 	if err == nil {
 		recent.setStamp(t.key, copied)
 	}

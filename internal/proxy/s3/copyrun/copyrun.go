@@ -1,4 +1,4 @@
-// Package copyrun keeps a delayed write of one run of `ecstore copy` from undoing the work of a later run.
+// Package copyrun keeps a delayed write of one run of `ecstore copy` or `ecstore replicate` from undoing the work of a later run.
 //
 // Each run registers its prefix in a hidden record of the destination bucket, and receives a token. A write carries a
 // token that its sender held before it read the source. The write is refused if a run whose prefix covers its key has
@@ -61,11 +61,12 @@ func (r record) allowsWrite(token, key string) (isAllowed bool) {
 type Registry struct {
 	store    object.Store
 	storeKey string
+	cache    *Cache
 }
 
 // NewRegistry does not retain bucketName.
-func NewRegistry(store object.Store, bucketName string) Registry {
-	return Registry{store: store, storeKey: object.FormatCopyRunsKey(bucketName)}
+func NewRegistry(store object.Store, bucketName string, cache *Cache) Registry {
+	return Registry{store: store, storeKey: object.FormatCopyRunsKey(bucketName), cache: cache}
 }
 
 // GetStartDelay returns how long a run must wait between Register and its first read of the destination. A write with
@@ -76,6 +77,7 @@ func GetStartDelay() time.Duration {
 
 // Register adds a run that covers the keys with prefix, which must not contain NUL, and returns its token.
 func (r Registry) Register(prefix string) (token string, _ error) {
+	defer r.cache.confirmations.Delete(r.storeKey)
 	for range maxAppendAttemptCount {
 		current, condition, err := r.readRecord()
 		if err != nil {

@@ -26,7 +26,7 @@ func checkWrite(t *testing.T, registry Registry, token, key string) error {
 
 func TestRunSupersedesEarlierTokensOnlyUnderItsPrefix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		registry := NewRegistry(objecttest.NewStore(), "tiles")
+		registry := NewRegistry(objecttest.NewStore(), "tiles", new(Cache))
 		_, err := registry.ReadNewestToken()
 		require.ErrorIs(t, err, object.ErrNotFound)
 		zoom13, whole, zoom14 := registerRun(t, registry, "13/"), registerRun(t, registry, ""), registerRun(t, registry, "14/")
@@ -43,7 +43,7 @@ func TestRunSupersedesEarlierTokensOnlyUnderItsPrefix(t *testing.T) {
 }
 
 func TestDroppedRegistrationRefusesItsToken(t *testing.T) {
-	registry, longPrefix := NewRegistry(objecttest.NewStore(), "tiles"), strings.Repeat("p", 1024)
+	registry, longPrefix := NewRegistry(objecttest.NewStore(), "tiles", new(Cache)), strings.Repeat("p", 1024)
 	first := registerRun(t, registry, "a")
 	for range maxRecordLength/len(longPrefix) + 1 {
 		registerRun(t, registry, longPrefix)
@@ -64,7 +64,7 @@ func failReads(method, _ string) error {
 func TestUnreadableRecordIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objecttest.NewStore()
-		registry := NewRegistry(store, "tiles")
+		registry := NewRegistry(store, "tiles", new(Cache))
 		first := registerRun(t, registry, "13/")
 		store.InjectError = failReads
 		second := registerRun(t, registry, "14/")
@@ -77,7 +77,7 @@ func TestUnreadableRecordIsReplaced(t *testing.T) {
 func TestLongWriteLearnsOfALaterRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objecttest.NewStore()
-		registry := NewRegistry(store, "tiles")
+		registry := NewRegistry(store, "tiles", new(Cache))
 		guard, err := registry.NewGuard(registerRun(t, registry, ""), "tile", time.Now)
 		require.NoError(t, err)
 		renewConfirmation := func() error {
@@ -94,5 +94,26 @@ func TestLongWriteLearnsOfALaterRun(t *testing.T) {
 		registerRun(t, registry, "")
 		require.ErrorIs(t, renewConfirmation(), ErrSuperseded)
 		require.False(t, guard.IsRenewalPending())
+	})
+}
+
+func TestSharedReadEndsWithinTheStartDelayAndRefusesNoNewToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objecttest.NewStore()
+		registry, otherProxy := NewRegistry(store, "tiles", new(Cache)), NewRegistry(store, "tiles", new(Cache))
+		first := registerRun(t, otherProxy, "")
+		require.NoError(t, checkWrite(t, registry, first, "tile"))
+		second := registerRun(t, otherProxy, "")
+		require.NoError(t, checkWrite(t, registry, second, "tile"))
+
+		store.InjectError = failReads
+		guard, err := registry.NewGuard(second, "tile", time.Now)
+		require.NoError(t, err, "the second write needs no read")
+		store.InjectError = nil
+		registerRun(t, otherProxy, "")
+		time.Sleep(maxSharedAge)
+		require.ErrorIs(t, checkWrite(t, registry, second, "tile"), ErrSuperseded)
+		time.Sleep(confirmationLifetime - maxSharedAge)
+		require.ErrorIs(t, guard.Check(), object.ErrUnavailable)
 	})
 }

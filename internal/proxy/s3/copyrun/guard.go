@@ -15,9 +15,22 @@ const (
 	// renewalAge is the age from which a confirmation is renewed. A write that has found no renewal pending has the
 	// remainder of confirmationLifetime for its check.
 	renewalAge = 750 * time.Millisecond
+	// maxSharedAge is the age up to which a new write relies on the read of another.
+	maxSharedAge = 250 * time.Millisecond
 )
 
 var errUnconfirmed = fmt.Errorf("%w: the record of copy runs was not read within %v of the last check", object.ErrUnavailable, confirmationLifetime)
+
+// Cache has the latest read of each record, which saves most writes of a busy run their own. The zero value is empty.
+type Cache struct {
+	// confirmations maps a store key to a *confirmation.
+	confirmations sync.Map
+}
+
+type confirmation struct {
+	record
+	startTime time.Time
+}
 
 // Guard decides whether one write may be committed. The last check of a write cannot block, so it relies on a recent
 // read of the record, which is repeated in the background for as long as the write takes.
@@ -33,9 +46,16 @@ type Guard struct {
 	isSuperseded, isReading bool
 }
 
-// NewGuard reads the record once, for a write of key with token. It does not retain the two strings.
+// NewGuard reads the record at most once, for a write of key with token. It does not retain the two strings.
 func (r Registry) NewGuard(token, key string, getTime func() time.Time) (*Guard, error) {
 	guard := &Guard{registry: r, token: strings.Clone(token), key: strings.Clone(key), getTime: getTime}
+	// A shared read refuses nothing, because it can precede the registration of token.
+	if value, exists := r.cache.confirmations.Load(r.storeKey); exists {
+		if shared := value.(*confirmation); getTime().Sub(shared.startTime) < maxSharedAge && shared.allowsWrite(token, key) {
+			guard.confirmedAt = shared.startTime
+			return guard, nil
+		}
+	}
 	return guard, guard.readConfirmation()
 }
 
@@ -46,6 +66,7 @@ func (g *Guard) readConfirmation() error {
 	defer g.mutex.Unlock()
 	g.isReading = false
 	if err == nil {
+		g.registry.cache.confirmations.Store(g.registry.storeKey, &confirmation{current, startTime})
 		g.confirmedAt = startTime
 		g.isSuperseded = !current.allowsWrite(g.token, g.key)
 	}

@@ -1,0 +1,131 @@
+package feed
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ecstore/internal/protocol/stamp"
+)
+
+// changeAndLoseKeys follows a copy of the keys of putRestoredKeys. It returns the objects that a restore must leave as they are.
+func (r *replication) changeAndLoseKeys() (survivors map[string]string) {
+	r.source.putObject("overwritten", "second")
+	r.source.putTag("tagged", "infrared")
+	r.source.deleteObject("deleted")
+	r.source.putObject("created", "second")
+	survivors = r.source.readObjects()
+	delete(survivors, "rolled-back")
+	r.replicateLostWrite("rolled-back", "last copy")
+	r.replicateLostWrite("absent", "last copy")
+	return survivors
+}
+
+func (h *harness) putRestoredKeys() {
+	for _, key := range []string{"overwritten", "tagged", "deleted", "rolled-back", "unchanged"} {
+		h.putObject(key, "first")
+	}
+}
+
+func (r *replication) requireRestoredKeys(survivors map[string]string) {
+	expected, copies := maps.Clone(survivors), r.destination.readObjects()
+	expected["absent"], expected["rolled-back"] = copies["absent"], copies["rolled-back"]
+	require.Equal(r.source.t, expected, r.source.readObjects())
+}
+
+func testRestoreFromTheReplica(r *replication) {
+	a, b, t := r.source, r.destination, r.source.t
+	a.putRestoredKeys()
+	r.catchUp()
+	survivors := r.changeAndLoseKeys()
+
+	// A client writes a lost key while the restore reads its copy.
+	r.replicateLostWrite("raced", "last copy")
+	restore := newReplication(b, a)
+	var race sync.Once
+	restore.sourceLocation = b.startRelay(func(response *http.Response) {
+		if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, "/raced") {
+			race.Do(func() {
+				_, err := a.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &a.bucket, Key: new("raced")})
+				assert.NoError(t, err)
+			})
+		}
+	})
+	restore.requireCopyFailure("is the replica of", "--delete")
+	restore.requireCopy(`(?m)^2 copied .* 1 unchanged, 0 deleted, 0 failed, 4 different but not lost$`)
+	r.requireRestoredKeys(survivors)
+
+	// Conditional writes and tag updates keep the sequencers of the restored keys below the stamps of their copies.
+	_, err := a.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &a.bucket, Key: new("absent"), IfMatch: new("*"), Body: strings.NewReader("third")})
+	require.NoError(t, err)
+	a.putTag("rolled-back", "infrared")
+	r.catchUp()
+	r.requireEqualObjects()
+	a.putTag("rolled-back", "night")
+	r.catchUp()
+	r.requireEqualObjects()
+}
+
+func testRestoreFromABackup(r *replication) {
+	a, t := r.source, r.source.t
+	a.putRestoredKeys()
+	r.requireCopy(`^5 copied`)
+	survivors := r.changeAndLoseKeys()
+	restore := newReplication(r.destination, a)
+	restore.requireCopyFailure(`(?s)"overwritten".*--only-lost.*2 copied .* 3 failed`)
+	r.requireRestoredKeys(survivors)
+	restore.requireCopy(`^0 copied .* 3 unchanged, 0 deleted, 0 failed, 3 different but not lost`, "--only-lost")
+	r.requireRestoredKeys(survivors)
+	restore.requireCopy(`^3 copied`, "--overwrite")
+	objects := a.readObjects()
+	delete(objects, "created")
+	require.Equal(t, r.destination.readObjects(), objects)
+
+	// Each side now gets a stamp of the other, and the backup still follows its source.
+	for _, style := range []string{"night", "day"} {
+		a.putTag("overwritten", style)
+		restore.requireCopyFailure(`"overwritten".*--only-lost`)
+		r.requireCopy(`0 failed`)
+		r.requireEqualObjects()
+	}
+}
+
+// The relay answers as a source that has lost its keys, or has reclaimed their tombstones.
+func testOnlyARemovalEventDeletesAKeyWithoutARecord(r *replication) {
+	source, t := r.source, r.source.t
+	for _, key := range []string{"overwritten", "tagged", "deleted", "recreated"} {
+		source.putObject(key, "first")
+	}
+	r.catchUp()
+	source.putObject("overwritten", "second")
+	source.putTag("tagged", "infrared")
+	source.deleteObject("deleted")
+	source.deleteObject("recreated")
+	r.replicateLostWrite("recreated", "last copy")
+	r.sourceLocation = source.startRelay(func(response *http.Response) {
+		if current := response.Header.Get(stamp.Header); current != "" {
+			response.Body.Close()
+			response.StatusCode, response.Body, response.ContentLength = http.StatusNotFound, http.NoBody, 0
+			response.Header = http.Header{stamp.Header: {current[:min(len(current), 2*len(stamp.Origin{}))]}}
+		}
+	})
+	r.catchUp()
+	require.Equal(t, []string{"overwritten", "recreated", "tagged"}, slices.Sorted(maps.Keys(r.destination.readObjects())))
+}
+
+func testDeletionFlagEndsWithLostEvents(r *replication) {
+	t := r.source.t
+	r.catchUp()
+	progress, err := r.readProgress(t.Context())
+	require.NoError(t, err)
+	r.replicateLostWrite("tile", "last copy")
+	r.source.expireCursor(progress.cursorName)
+	r.requireRefusal("has kept 1 keys", "--compare", "--delete")
+	require.Contains(t, r.destination.readObjects(), "tile")
+}
