@@ -5,6 +5,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,7 +83,7 @@ func (b *Bucket) FormatKey(key string) string {
 	return b.Name + ":" + b.ID + "/" + key
 }
 
-// AccessKey is one credential. It is immutable, like Bucket.
+// AccessKey is one credential. It is immutable, like Bucket: an import can give its ID another secret or other permissions, with a new pointer.
 type AccessKey struct {
 	ID          string    `json:"id"`
 	Secret      string    `json:"secret"`
@@ -101,6 +102,11 @@ type AccessKey struct {
 // IsExpired reports whether now has reached Expires.
 func (k *AccessKey) IsExpired(now time.Time) bool {
 	return !k.Expires.IsZero() && !now.Before(k.Expires)
+}
+
+// HasSamePermissions ignores the secret and the expiry.
+func (k *AccessKey) HasSamePermissions(other *AccessKey) bool {
+	return k == other || k.ReadOnly == other.ReadOnly && k.NoDelete == other.NoDelete && k.NoDeleteVersions == other.NoDeleteVersions && slices.Equal(k.Buckets, other.Buckets)
 }
 
 // MatchScopes reports whether a scope is in the named bucket, and whether one contains its object key.

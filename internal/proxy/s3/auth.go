@@ -36,8 +36,35 @@ func (s *Server) authenticateWith(verifier *sigv4.Verifier, r *request) (err err
 			return err
 		}
 		r.accessKey = accessKey
+		r.MarkAuthenticated()
 	}
 	return r.copyQueryHeaders()
+}
+
+// errPermissionsChanged is retryable, because the new permissions may allow the request too.
+var errPermissionsChanged = s3err.ServiceUnavailable.Errorf("the permissions of the access key changed during the request; retry")
+
+// reloadAccessKey returns the current state of r.accessKey, or fails if the credentials of r no longer authenticate. It returns nil for an anonymous request.
+func (r *request) reloadAccessKey(ctx context.Context) (*catalog.AccessKey, error) {
+	if r.accessKey == nil {
+		return nil, nil
+	}
+	current, err := r.config.Catalog.GetAccessKey(ctx, r.accessKey.ID)
+	if err != nil {
+		return nil, convertCatalogError(err)
+	} else if current.Secret != r.accessKey.Secret {
+		return nil, s3err.AccessDenied.Errorf("the secret of the access key was replaced during the request")
+	}
+	return current, r.checkValidity(current, r.config.Now())
+}
+
+// recheckAccessKey fails unless every decision that was based on r.accessKey still holds.
+func (r *request) recheckAccessKey(ctx context.Context) error {
+	current, err := r.reloadAccessKey(ctx)
+	if err == nil && !current.HasSamePermissions(r.accessKey) {
+		return errPermissionsChanged
+	}
+	return err
 }
 
 func checkExpiry(accessKey *catalog.AccessKey, now time.Time) error {

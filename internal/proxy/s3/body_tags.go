@@ -4,6 +4,7 @@ import (
 	"io"
 	"strconv"
 
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
@@ -31,6 +32,9 @@ func (r *request) readBodyTags(body *payload) (string, error) {
 	if err != nil || length < 0 || length > maxLength {
 		return "", s3err.InvalidArgument.Errorf("%s %.64q is not between 0 and %d", sigv4.TaggingLengthHeader, text, maxLength)
 	}
+	if !r.ChargeMemory(int(length)) {
+		return "", object.ErrOverloaded
+	}
 	encoded := make([]byte, length)
 	if _, err := io.ReadFull(&payload{source: body.source, size: length, sha256Hash: body.sha256Hash}, encoded); err != nil {
 		return "", err
@@ -52,6 +56,12 @@ func (r *request) readUploadTags() (string, error) {
 	if body.size != 0 {
 		return "", s3err.InvalidArgument.Errorf("the body of %s has %d bytes after its tags", r.operation.name, body.size)
 	}
-	_, err = body.finish(0)
-	return tags, err
+	if _, err := body.finish(0); err != nil {
+		return "", err
+	}
+	// The store writes the record of an upload without a client, and the tags may have arrived after a revocation.
+	if r.isAbandoned() {
+		return "", object.ErrAbandoned
+	}
+	return tags, nil
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"runtime"
 	"weak"
@@ -113,9 +114,10 @@ func (s *Server) getBucketPolicy(r *request) error {
 	if r.bucket.Policy == "" {
 		return s3err.NoSuchBucketPolicy.Errorf("bucket %q has no policy", r.bucketName)
 	}
-	r.AddHeader("Content-Type", "application/json")
-	r.Send(http.StatusOK, []byte(r.bucket.Policy))
-	return nil
+	return r.sendBody(http.StatusOK, jsonContentType, func(body io.Writer) error {
+		_, err := io.WriteString(body, r.bucket.Policy)
+		return err
+	})
 }
 
 func (s *Server) deleteBucketPolicy(r *request) error {

@@ -54,7 +54,7 @@ func (r *request) IsCanceled() bool {
 	return err != nil
 }
 
-// checkAuthorization fails once the access key has been revoked or has expired, once the copy run of the request has
+// checkAuthorization fails once the access key has been revoked, has changed or has expired, once the copy run of the request has
 // been superseded or the versioning of its bucket has changed, and while any of these is unconfirmed. It does not block.
 func (r *request) checkAuthorization() error {
 	if r.recheckAccessKey(canceledContext) != nil {
@@ -133,17 +133,6 @@ func (r *request) awaitProbe(timeout time.Duration) (isAnswered bool) {
 		time.Sleep(catalogProbePollInterval)
 	}
 	return true
-}
-
-func (r *request) recheckAccessKey(ctx context.Context) error {
-	if r.accessKey == nil {
-		return nil
-	}
-	accessKey, err := r.config.Catalog.GetAccessKey(ctx, r.accessKey.ID)
-	if err != nil {
-		return convertCatalogError(err)
-	}
-	return r.checkValidity(accessKey, r.config.Now())
 }
 
 // explainAbandonment replaces object.ErrAbandoned if the client is still connected.

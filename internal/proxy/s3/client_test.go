@@ -63,6 +63,41 @@ func TestKeyThatExpiresBeforeTheBodyChangesNothing(t *testing.T) {
 	}
 }
 
+// sendAfterKeyChange replaces the key of the request after the server has checked the head, and before the body.
+func (f *fixture) sendAfterKeyChange(changed catalog.AccessKey, change objectChange, headers ...string) response {
+	request := f.newRequest(change.method, change.target, change.body, append(headers, "Expect: 100-continue")...)
+	request.Body = io.NopCloser(&hookedReader{strings.NewReader(change.body), func() { f.catalog.PutAccessKey(changed) }})
+	defer f.catalog.PutAccessKey(adminKey)
+	return f.sendRequest(signRequest(f, request, time.Now()))
+}
+
+func TestKeyThatIsRestrictedBeforeTheBodyChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("a", []byte("old"))
+	before := f.readStoredInfo("a")
+	for _, test := range []struct {
+		key  catalog.AccessKey
+		code string
+	}{
+		{catalog.AccessKey{Secret: "replaced"}, "AccessDenied"},
+		{catalog.AccessKey{Secret: adminKey.Secret, ReadOnly: true}, "ServiceUnavailable"},
+		{catalog.AccessKey{Secret: adminKey.Secret, NoDelete: true}, "ServiceUnavailable"},
+		{catalog.AccessKey{Secret: adminKey.Secret, NoDeleteVersions: true}, "ServiceUnavailable"},
+		{catalog.AccessKey{Secret: adminKey.Secret, Buckets: []string{"tiles/public/"}}, "ServiceUnavailable"},
+	} {
+		test.key.ID = adminKey.ID
+		for _, change := range changesWithBody {
+			require.Contains(t, f.sendAfterKeyChange(test.key, change).body, "<Code>"+test.code, "%+v %s", test.key, change.target)
+			require.Equal(t, before, f.readStoredInfo("a"), "%+v %s", test.key, change.target)
+		}
+		creation := objectChange{"POST", "/tiles/a?uploads", "k=v"}
+		require.Contains(t, f.sendAfterKeyChange(test.key, creation, "X-Ecstore-Tagging-Length: 3").body, "<Code>"+test.code, "%+v", test.key)
+		require.NotContains(t, f.requireStatus(200, f.sendSigned("GET", "/tiles?uploads", "")).body, "<UploadId>")
+	}
+	extended := catalog.AccessKey{ID: adminKey.ID, Secret: adminKey.Secret, Description: "extended", Expires: time.Now().Add(24 * time.Hour)}
+	f.requireStatus(200, f.sendAfterKeyChange(extended, changesWithBody[0]))
+}
+
 type lineChannel chan string
 
 func (c lineChannel) Write(line []byte) (int, error) {

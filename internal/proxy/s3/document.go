@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"encoding/json"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	// follow from the limits of package xmlinput.
 	decodedSizeRatio = 16
 	maxDecodedSize   = 16 << 20
+	// bodyRelayLength is small, because no budget covers the buffer through which a large body arrives.
+	bodyRelayLength = 2 << 10
 	// listEntrySize is what a listing reserves for each entry of its page.
 	listEntrySize = 2 << 10
 )
@@ -33,7 +36,7 @@ func (r *request) getAccount() transfer.Account {
 	return r.budget.GetAccount(r.bucketName, admission.PriorityBulk)
 }
 
-// reserveMemory replaces the request's working memory, which sendXML or the end of the request releases.
+// reserveMemory replaces the request's working memory, which sendBody or the end of the request releases.
 func (r *request) reserveMemory(size int) (err error) {
 	r.memory.Release()
 	r.memory, err = r.getAccount().NewReservation(size)
@@ -71,7 +74,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 
 // receiveLargeBody sets r.document. It takes working memory only when the client has sent the last byte.
 func (r *request) receiveLargeBody(p *payload, maxSize int64) error {
-	received, relay := r.getAccount().NewDocument(), buffer.Get(transfer.MaxUnbudgetedDocument)
+	received, relay := r.getAccount().NewDocument(), buffer.Get(bodyRelayLength)
 	defer received.Close()
 	defer buffer.Put(relay)
 	size, err := io.CopyBuffer(received, io.LimitReader(p, maxSize+1), relay)
@@ -102,27 +105,42 @@ func (r *request) sendDocument(rootName string, document any) error {
 	return err
 }
 
-// sendXML releases the request's working memory before it waits for the client.
 func (r *request) sendXML(status int, root xml.Name, document any) error {
+	return r.sendBody(status, xmlContentType, func(body io.Writer) error {
+		if !r.IsSendingChunks() {
+			io.WriteString(body, xml.Header) // A write within MaxUnbudgetedDocument cannot fail.
+		}
+		return xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root})
+	})
+}
+
+// sendJSON answers 200. It does not escape the characters of HTML, which would make a stored document six times as long.
+func (r *request) sendJSON(document any) error {
+	return r.sendBody(http.StatusOK, jsonContentType, func(body io.Writer) error {
+		encoder := json.NewEncoder(body)
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(document)
+	})
+}
+
+// sendBody answers with the output of encode, which it keeps in the budget or in a spool. It releases the request's working
+// memory before it waits for the client.
+func (r *request) sendBody(status int, contentTypeLine string, encode func(body io.Writer) error) error {
 	r.stopHeartbeat()
 	body := r.getAccount().NewDocument()
 	defer body.Close()
-	if !r.IsSendingChunks() {
-		io.WriteString(body, xml.Header) // A write within MaxUnbudgetedDocument cannot fail.
-	}
-	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
-		return fmt.Errorf("encode %s: %w", root.Local, err)
+	if err := encode(body); err != nil {
+		return fmt.Errorf("encode the response: %w", err)
 	}
 	r.releaseMemory()
 	if r.IsSendingChunks() {
-		var chunk bytes.Buffer
-		err := body.CopyTo(&chunk)
+		err := body.CopyTo(chunkWriter{r})
 		if err == nil {
-			r.SendLastChunk(chunk.Bytes())
+			r.SendLastChunk(nil)
 		}
 		return err
 	}
-	r.AddHeaderLines(xmlContentType)
+	r.AddHeaderLines(contentTypeLine)
 	if r.Method == "HEAD" {
 		r.SendHead(status, body.GetLength())
 		return nil

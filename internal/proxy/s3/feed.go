@@ -22,7 +22,9 @@ const (
 	// feedStartTimeout allows for the takeover of a shard whose owner has just crashed, and is below the SDKs' read timeouts.
 	feedStartTimeout = 25 * time.Second
 	maxJSONSize      = 4 << 10
-	jsonContentType  = "Content-Type: application/json\r\n"
+	// cursorMemory holds the largest stored cursor, or the status of a feed, and its encoding.
+	cursorMemory    = 2 * feedapi.MaxStoredCursorSize
+	jsonContentType = "Content-Type: application/json\r\n"
 )
 
 // requireFeedSupport fails below version 4, where an older proxy would refuse the bucket's record.
@@ -97,6 +99,9 @@ func (s *Server) putFeed(r *request) error {
 
 func (s *Server) getFeed(r *request) error {
 	if err := s.requireFeed(r.bucket); err != nil {
+		return err
+	}
+	if err := r.reserveMemory(cursorMemory); err != nil {
 		return err
 	}
 	feed := &r.bucket.Feed
@@ -175,6 +180,9 @@ func (s *Server) getCursor(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := r.reserveMemory(cursorMemory); err != nil {
+		return err
+	}
 	stored, err := s.config.Feeds.LoadCursor(r.bucket.Feed.ID, name, prefix)
 	if err != nil {
 		return err
@@ -224,16 +232,5 @@ func (r *request) readJSON(document any, maxSize int64) error {
 	if err != nil {
 		return s3err.InvalidArgument.Errorf("the body of %s is not the expected JSON document: %.200v", r.operation.name, err)
 	}
-	return nil
-}
-
-// sendJSON answers 200 with a small document.
-func (r *request) sendJSON(document any) error {
-	body, err := json.Marshal(document)
-	if err != nil {
-		return err
-	}
-	r.AddHeaderLines(jsonContentType)
-	r.Send(http.StatusOK, append(body, '\n'))
 	return nil
 }

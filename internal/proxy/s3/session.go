@@ -34,6 +34,7 @@ func (s *Server) authenticateSession(verifier *sigv4.Verifier, r *request, signe
 		return err
 	}
 	r.caller = caller{parent, session.Policy}
+	r.MarkAuthenticated()
 	return nil
 }
 

@@ -10,12 +10,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
+	"ecstore/internal/object"
 	"ecstore/internal/proxy/s3/sigv4"
 	"ecstore/internal/proxy/s3/sts"
 	"ecstore/internal/s3api/httpheader"
@@ -84,15 +84,25 @@ func (s *Server) answerSTS(r *request) error {
 	return s.issueSession(r, r.accessKey, nil, &parameters)
 }
 
-func (r *request) readForm() (form []byte, _ error) {
-	for r.ContentLength <= maxFormSize && len(form) <= maxFormSize {
-		form = slices.Grow(form, 1<<10)
-		count, err := r.Body.Read(form[len(form):cap(form)])
-		form = form[:len(form)+count]
-		if err == io.EOF {
-			return form, nil
+// readForm charges the form like a head, because it too must arrive before its sender is authenticated.
+func (r *request) readForm() ([]byte, error) {
+	maxLength := r.ContentLength
+	if maxLength > maxFormSize {
+		return nil, r.newLengthError(maxFormSize)
+	} else if maxLength < 0 {
+		maxLength = maxFormSize
+	}
+	if !r.ChargeMemory(int(maxLength)) {
+		return nil, object.ErrOverloaded
+	}
+	form := make([]byte, maxLength+1)
+	for length := 0; length < len(form); {
+		count, err := r.Body.Read(form[length:])
+		length += count
+		if err == io.EOF && length < len(form) {
+			return form[:length], nil
 		}
-		if err != nil || r.config.Now().Sub(r.now) > formTimeout {
+		if err != nil && err != io.EOF || r.config.Now().Sub(r.now) > formTimeout {
 			return nil, s3err.RequestTimeout.Errorf("the body did not arrive completely within %s", formTimeout)
 		}
 	}

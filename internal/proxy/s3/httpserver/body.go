@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"syscall"
 )
 
 // maxDiscardLength is the longest unread body that is discarded to keep a connection. It covers
@@ -27,13 +28,29 @@ func (b *requestBody) canDiscardRemainder() bool {
 	return b.err == nil && !b.expectsContinue && b.unreadLength >= 0 && b.unreadLength <= maxDiscardLength
 }
 
+// discardRemainder waits without a reader, because any client can withhold the body of a refused request.
 func (b *requestBody) discardRemainder() error {
 	if b.isConsumed() {
 		return b.err
 	}
-	b.worker.socket.limitTotalRead(b.worker.server.config.StallTimeout)
-	_, err := b.worker.input.getReader().Discard(int(b.unreadLength))
-	return errors.Join(b.err, err)
+	in, socket := &b.worker.input, &b.worker.socket
+	deadline := getUptime() + b.worker.server.config.StallTimeout
+	defer in.releaseEmptyReader()
+	for remaining := int(b.unreadLength); remaining > 0; {
+		socket.disableReadWait()
+		count, err := 0, in.fillBuffer()
+		if err == nil {
+			count, err = in.reader.Discard(min(remaining, in.reader.Buffered()))
+		} else if err == syscall.EAGAIN {
+			socket.limitTotalRead(deadline - getUptime())
+			count, err = in.readUnbuffered(make([]byte, 1))
+		}
+		if err != nil {
+			return err
+		}
+		remaining -= count
+	}
+	return b.err
 }
 
 // Read returns io.ErrUnexpectedEOF if the connection ends before the body.

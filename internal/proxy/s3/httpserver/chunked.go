@@ -28,10 +28,14 @@ func (e *Exchange) SendChunk(status int, data []byte) {
 	}
 }
 
-// SendLastChunk sends data, which must not be empty, and ends a response that IsSendingChunks.
+// SendLastChunk sends data, which may be empty, and ends a response that IsSendingChunks.
 func (e *Exchange) SendLastChunk(data []byte) {
 	e.unsentLength = 0
-	if e.worker.writeBody(append(formatChunk(data), formatChunk(nil)...)) != nil {
+	chunks := formatChunk(data)
+	if len(data) > 0 {
+		chunks = append(chunks, formatChunk(nil)...)
+	}
+	if e.worker.writeBody(chunks) != nil {
 		e.unsentLength = -1
 	} else {
 		e.SentLength += int64(len(data))

@@ -29,6 +29,7 @@ type connection struct {
 	// idleDeadline is an uptime. It is valid while isIdle is true.
 	idleDeadline atomic.Int64
 	socket       socket
+	headCharges  headCharges
 	// previousVersion is the result of Exchange.GetPreviousVersion.
 	previousVersion [16]byte
 	// previousResponse is zero before the first response has ended.

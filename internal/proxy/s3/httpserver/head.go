@@ -70,24 +70,6 @@ func (w *worker) readHead() error {
 	return nil
 }
 
-// acquireLargeHead counts the current request toward maxLargeHeadCount, until releaseLargeHead.
-func (w *worker) acquireLargeHead() bool {
-	if !w.hasLargeHead {
-		w.hasLargeHead = w.server.largeHeadCount.Add(1) <= maxLargeHeadCount
-		if !w.hasLargeHead {
-			w.server.largeHeadCount.Add(-1)
-		}
-	}
-	return w.hasLargeHead
-}
-
-func (w *worker) releaseLargeHead() {
-	if w.hasLargeHead {
-		w.hasLargeHead, w.exchange.Headers = false, nil
-		w.server.largeHeadCount.Add(-1)
-	}
-}
-
 // findHead returns the lines of the head at the start of buffered except the final empty one, or nil. It also returns nil
 // if an empty line precedes the head.
 func findHead(buffered []byte) []byte {

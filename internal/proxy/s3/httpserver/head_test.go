@@ -103,7 +103,7 @@ func TestStringsOutliveTheirRequestUnlessReleased(t *testing.T) {
 
 func TestLargeHeadsInProgressAreBounded(t *testing.T) {
 	for _, lines := range []string{"a: " + strings.Repeat("a", pooledReaderSize) + "\r\n", strings.Repeat("a:\r\n", usualHeaderCount)} {
-		server := new(Server)
+		server := NewServer(Config{})
 		newWorker := func(lines string) *worker {
 			return &worker{connection: &connection{server: server}, input: input{stream: strings.NewReader("GET / HTTP/1.1\r\nHost: h\r\n" + lines + "\r\n")}}
 		}
@@ -114,7 +114,7 @@ func TestLargeHeadsInProgressAreBounded(t *testing.T) {
 		}
 		require.Equal(t, errTooManyLargeHeads, newWorker(lines).readHead())
 		require.NoError(t, newWorker("").readHead())
-		last.releaseLargeHead()
+		last.releaseHead()
 		require.NoError(t, newWorker(lines).readHead())
 	}
 }

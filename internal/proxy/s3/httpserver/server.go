@@ -49,9 +49,10 @@ type Server struct {
 	// poller is nil until the first connection.
 	poller *poller.Poller[*connection]
 
-	largeHeadCount   atomic.Int32
-	chargedHeadBytes atomic.Int64
-	incompleteHeads  handshakeList
+	headUsage [headResourceCount]atomic.Int64
+	// nextHeadScan is guarded by table.mutex.
+	nextHeadScan    [headResourceCount]time.Time
+	incompleteHeads handshakeList
 }
 
 // NewServer returns a Server that is ready for Serve.

@@ -29,9 +29,12 @@ const (
 
 // handleTestRequest echoes the target and the body, except on the paths that it names.
 func handleTestRequest(e *Exchange) {
-	if e.ExceedsConnectionLimit {
+	if e.ExceedsConnectionLimit || e.ExceedsHeadMemory {
 		e.Send(http.StatusServiceUnavailable, nil)
 		return
+	}
+	if e.Headers.Get("authorization") != "" {
+		e.MarkAuthenticated()
 	}
 	switch e.RawPath {
 	case "/refuse":

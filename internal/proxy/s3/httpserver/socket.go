@@ -45,6 +45,8 @@ type socket struct {
 	handshakeGate
 	// waitStart, if not 0, is the uptime since which the connection has been waiting for its client.
 	waitStart atomic.Int64
+	// isWriting is true during a write, which sets waitStart only once the client has acknowledged nothing for a while.
+	isWriting atomic.Bool
 
 	// readMode says how long retryRead waits. readDeadline is the uptime for readUntilDeadline.
 	readMode     readMode
@@ -148,7 +150,9 @@ func (s *socket) writePair(first, second []byte) error {
 	// After a stall, the alert that closes a TLS connection would wait for another timeout.
 	s.endHandshakeTurn()
 	if s.writeError == nil {
+		s.isWriting.Store(true)
 		s.writeError = s.writeUntilStall(first, second)
+		s.isWriting.Store(false)
 	}
 	return s.writeError
 }

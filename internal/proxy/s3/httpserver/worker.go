@@ -37,8 +37,8 @@ type worker struct {
 	// head backs the strings of exchange.
 	head         []byte
 	hasLargeHead bool
-	// chargedHeadLength is the part of Server.chargedHeadBytes that the request holds.
-	chargedHeadLength int64
+	// hasHeadCharge is false while the request has added nothing to connection.headCharges.
+	hasHeadCharge bool
 }
 
 var idleWorkers = sync.Pool{New: func() any { return new(worker) }}
@@ -152,6 +152,7 @@ func (w *worker) continueRequest() {
 // finishRequest follows the handler, and reports whether the connection is at the start of the next request.
 func (w *worker) finishRequest() bool {
 	defer w.releaseHead()
+	w.headCharges.isAuthenticated.Store(false)
 	if w.exchange.Status == 0 || w.exchange.unsentLength != 0 {
 		return false
 	}

@@ -111,6 +111,9 @@ func (r *Role) VerifyToken(ctx context.Context, rawToken string, now time.Time) 
 	if err := token.Claims(&claims); err != nil || token.Subject == "" || len(token.Subject) > maxSubjectLength {
 		return "", s3err.InvalidIdentityToken.Errorf("the claim sub must have 1 to %d bytes", maxSubjectLength)
 	}
+	if err := checkClaimNames(claims); err != nil {
+		return "", err
+	}
 	for name, matchPatterns := range r.matchers {
 		values, isArray := claims[name].([]any)
 		if !isArray {
@@ -125,4 +128,16 @@ func (r *Role) VerifyToken(ctx context.Context, rawToken string, now time.Time) 
 		}
 	}
 	return token.Subject, nil
+}
+
+// checkClaimNames refuses a custom claim that package oidc has taken for a registered one, because package json ignores the case of names.
+func checkClaimNames(claims map[string]any) error {
+	for name := range claims {
+		for _, registered := range [...]string{"iss", "sub", "aud", "exp", "nbf"} {
+			if name != registered && strings.EqualFold(name, registered) {
+				return s3err.InvalidIdentityToken.Errorf("the name of the claim %q differs from %q only in its case", name, registered)
+			}
+		}
+	}
+	return nil
 }

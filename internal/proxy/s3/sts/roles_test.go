@@ -45,3 +45,18 @@ func TestTokenMustMatchEveryClaim(t *testing.T) {
 		require.ErrorContains(t, verifyGroups(groups), `the claim "groups"`)
 	}
 }
+
+func TestCustomClaimCannotReplaceARegisteredOne(t *testing.T) {
+	issuer := oidctest.StartIssuer(t)
+	var roles Roles
+	require.NoError(t, roles.AddRole(newRole(issuer.URL)))
+	// Package json takes the last matching member, and U+017F sorts after "s" and folds to it.
+	for _, name := range []string{"\u017fub", "SUB", "Aud", "EXP"} {
+		claims := map[string]any{"groups": "render", name: map[string]any{"Aud": oidctest.Audience, "EXP": 1 << 40}[name]}
+		if claims[name] == nil {
+			claims[name] = "administrator"
+		}
+		_, err := roles.FindRole("arn:aws:iam::ecstore:role/renderer").VerifyToken(t.Context(), issuer.SignToken("job", claims), time.Now())
+		require.ErrorContains(t, err, "only in its case", name)
+	}
+}
