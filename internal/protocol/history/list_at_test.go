@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,7 +46,7 @@ func formatVersion(version Version) string {
 
 func listAllAt(t *testing.T, store Lister, pageSize int, wallNanos uint64) (listed []string) {
 	for request := (object.ListRequest{Prefix: "tiles/", Limit: pageSize}); ; {
-		versions, isTruncated, err := ListVersionsAt(store, request, wallNanos)
+		versions, isTruncated, err := ListVersionsAt(store, request, wallNanos, func(string) time.Time { return time.Unix(0, 0) })
 		require.NoError(t, err)
 		for _, version := range versions {
 			listed, request.StartAfter = append(listed, formatVersion(version)), version.Key

@@ -21,9 +21,11 @@ func decodeXML(body []byte, document any) error {
 	return xmlinput.Decode(bytes.NewReader(body), document)
 }
 
+const xmlTimeLayout = "2006-01-02T15:04:05.000Z"
+
 // formatXMLTime drops the fraction of the second, so that a listing agrees with Last-Modified.
 func formatXMLTime(timestamp time.Time) string {
-	return timestamp.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
+	return timestamp.UTC().Truncate(time.Second).Format(xmlTimeLayout)
 }
 
 // xmlText is the content of an element that holds a key. encoding/xml would replace the control
