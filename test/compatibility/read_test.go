@@ -129,7 +129,7 @@ func TestClusterServesEveryObject(t *testing.T) {
 		cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3")
 		requireObjects(t, client, &expected)
 		if expected.Versioned != nil {
-			requireVersions(t, client, expected.Versioned)
+			requireVersions(t, client, "", expected.Versioned.Versions)
 		}
 		requireUsage(t, cluster, &expected, usage.Bucket{})
 		requireVersion2Features(t, client, &expected)

@@ -31,7 +31,7 @@ import (
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
-var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run TestRollingUpgradeUnderLoad, which takes about 5 minutes")
+var runsRollingUpgrade = flag.Bool("rolling-upgrade", false, "run the rolling upgrades, which take about 5 minutes")
 
 // configureLoad describes GETs, overwrites, tag updates and deletes of shared keys, which continue the history.
 func (u *upgrade) configureLoad(duration time.Duration, proxyIndexes ...int) bench.Config {
@@ -105,6 +105,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if !*runsRollingUpgrade {
 		t.Skip("needs -rolling-upgrade")
 	}
+	t.Parallel()
 	u := startRelease(t, format.Version3, devclustertest.Options{Arguments: []string{"--proxies", "3", "--controls", "3", "--partitions", "8"}})
 	// The rehearsal revokes the key of the load, and does not know that the cluster then revokes another.
 	revokedKey, backupPath := u.createKey(u.release), filepath.Join(t.TempDir(), "backup")

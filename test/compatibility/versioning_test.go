@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -62,11 +63,19 @@ func (g *generator) recordVersion(key string, id *string, version expectedVersio
 
 func (g *generator) putVersion(key string, size int) {
 	version := expectedVersion{Seed: fmt.Sprint(key, size), Size: size, Tags: fmt.Sprint("size=", size)}
-	output, err := g.client.PutObject(g.t.Context(), &s3.PutObjectInput{
-		Bucket: aws.String(versionedBucket), Key: &key, Body: bytes.NewReader(generateBody(version.Seed, size)), Tagging: &version.Tags,
-	})
+	id, err := sendVersion(g.t.Context(), g.client, key, version)
 	require.NoError(g.t, err)
-	g.recordVersion(key, output.VersionId, version)
+	g.recordVersion(key, id, version)
+}
+
+func sendVersion(ctx context.Context, client *s3.Client, key string, version expectedVersion) (id *string, _ error) {
+	output, err := client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: aws.String(versionedBucket), Key: &key, Body: bytes.NewReader(generateBody(version.Seed, version.Size)), Tagging: &version.Tags,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return output.VersionId, nil
 }
 
 func (g *generator) configureVersioning(configuration restore.Configuration) {
@@ -162,7 +171,7 @@ func requireVersioningRefused(t *testing.T, cluster *devclustertest.Cluster) {
 
 func requireVersionedBucket(t *testing.T, cluster *devclustertest.Cluster, expected *versionedManifest) {
 	client := cluster.NewS3Client(0)
-	requireVersions(t, client, expected)
+	requireVersions(t, client, "", expected.Versions)
 	configuration, err := restore.GetConfiguration(t.Context(), client, versionedBucket)
 	require.NoError(t, err)
 	require.Equal(t, expected.Configuration, configuration)
@@ -195,11 +204,11 @@ func requireVersionedBucket(t *testing.T, cluster *devclustertest.Cluster, expec
 	}
 }
 
-// requireVersions reads each version whole and from its middle, and compares the listing.
-func requireVersions(t *testing.T, client *s3.Client, expected *versionedManifest) {
+// requireVersions reads each version whole and from its middle, and compares the listing of prefix.
+func requireVersions(t *testing.T, client *s3.Client, prefix string, expected map[string][]expectedVersion) {
 	var expectedListing, listing []string
 	formatLine := func(key, id string, isLatest, isMarker bool) string { return fmt.Sprintln(key, id, isLatest, isMarker) }
-	for key, versions := range expected.Versions {
+	for key, versions := range expected {
 		for index, version := range versions {
 			expectedListing = append(expectedListing, formatLine(key, version.ID, index == len(versions)-1, version.Seed == ""))
 			input := &s3.GetObjectInput{Bucket: aws.String(versionedBucket), Key: &key, VersionId: &version.ID}
@@ -222,7 +231,7 @@ func requireVersions(t *testing.T, client *s3.Client, expected *versionedManifes
 			}
 		}
 	}
-	page, err := client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: aws.String(versionedBucket)})
+	page, err := client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: aws.String(versionedBucket), Prefix: &prefix})
 	require.NoError(t, err)
 	for _, version := range page.Versions {
 		listing = append(listing, formatLine(*version.Key, *version.VersionId, *version.IsLatest, false))
