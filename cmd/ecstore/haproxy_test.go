@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -40,20 +41,26 @@ func exchangeHead(t *testing.T, connection net.Conn, method, headerLines string)
 	return response
 }
 
-func TestHAProxyPassesOnTheCloseOfAClient(t *testing.T) {
-	arrived, wasClosed := make(chan struct{}), make(chan bool, 1)
-	connection := connectThroughHAProxy(t, func(_ http.ResponseWriter, r *http.Request) {
-		close(arrived)
-		select {
-		case <-r.Context().Done():
-		case <-time.After(30 * time.Second):
+func TestHAProxyForwardsNoChange(t *testing.T) {
+	endpoint := startHAProxy(t, routingTable{}, 1, func(int, http.ResponseWriter, *http.Request) {})
+	for requestLine, isForwarded := range map[string]bool{
+		"GET /tiles/a": true, "HEAD /tiles/a": true, "OPTIONS /tiles/a": true, "POST /": true,
+		"PUT /tiles/a": false, "PUT /": false, "DELETE /tiles/a": false, "POST /tiles/a?uploads": false, "POST /?delete": false,
+	} {
+		method, target, _ := strings.Cut(requestLine, " ")
+		request, err := http.NewRequest(method, endpoint+target, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		if isForwarded {
+			require.Equal(t, http.StatusOK, response.StatusCode, requestLine)
+		} else {
+			require.Equal(t, http.StatusMethodNotAllowed, response.StatusCode, requestLine)
+			require.Contains(t, string(body), "<Code>MethodNotAllowed</Code>")
 		}
-		wasClosed <- r.Context().Err() != nil
-	})
-	sendHead(t, connection, http.MethodDelete, "")
-	<-arrived
-	require.NoError(t, connection.Close())
-	require.True(t, <-wasClosed)
+	}
 }
 
 func TestHAProxyAnswersAReadAfterAHalfClose(t *testing.T) {
@@ -69,30 +76,10 @@ func TestHAProxyAnswersAReadAfterAHalfClose(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, response.StatusCode)
 }
 
-func TestHAProxyMarksChangesOnIdleConnections(t *testing.T) {
-	const name = "X-Ecstore-Unconfirmed-Client"
-	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, r *http.Request) { w.Header()[name] = r.Header[name] })
-	isMarked := func(method string) bool { return exchangeHead(t, connection, method, "").Header.Get(name) != "" }
-	require.True(t, isMarked(http.MethodDelete), "on a new connection")
-	require.Eventually(t, func() bool { return !isMarked(http.MethodDelete) }, time.Minute, time.Millisecond)
-	for _, method := range []string{http.MethodGet, http.MethodDelete} {
-		time.Sleep(400 * time.Millisecond)
-		require.Equal(t, method == http.MethodDelete, isMarked(method), method)
-	}
-}
-
-func TestHAProxyMarksTheBodyOfEveryChange(t *testing.T) {
-	const name = "X-Ecstore-Unconfirmed-Body"
-	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, r *http.Request) { w.Header()[name] = r.Header[name] })
-	for range 3 {
-		require.NotEmpty(t, exchangeHead(t, connection, http.MethodPut, "Content-Length: 0\r\n").Header.Get(name))
-	}
-}
-
 func TestHAProxyClosesAfterARefusalBeforeTheBody(t *testing.T) {
-	connection := connectThroughHAProxy(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) })
+	connection := connectThroughHAProxy(t, func(http.ResponseWriter, *http.Request) { t.Error("HAProxy has forwarded a PUT") })
 	response := exchangeHead(t, connection, http.MethodPut, "Expect: 100-continue\r\nContent-Length: 100\r\n")
-	require.Equal(t, http.StatusNotFound, response.StatusCode)
+	require.Equal(t, http.StatusMethodNotAllowed, response.StatusCode)
 	require.True(t, response.Close)
 }
 
