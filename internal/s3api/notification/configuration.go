@@ -4,6 +4,7 @@ package notification
 import (
 	"crypto/rand"
 	"encoding/xml"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -39,7 +40,8 @@ type Rule struct {
 	Unsupported []xml.Name                 `xml:",any"`
 
 	target string
-	filter Filter
+	// S3 requires the values of a filter to be URL-encoded, and MinIO takes them as they are. A surplus event is harmless, so both forms select.
+	filter, decodedFilter Filter
 }
 
 type keyFilter struct {
@@ -148,7 +150,16 @@ func (r *Rule) compileKeyFilter() error {
 		*unset[name] = rule.Value.Value
 		delete(unset, name)
 	}
+	r.decodedFilter = Filter{r.filter.Types, decodeFilterValue(r.filter.Prefix), decodeFilterValue(r.filter.Suffix)}
 	return nil
+}
+
+// decodeFilterValue returns value itself if that is no valid URL encoding.
+func decodeFilterValue(value string) string {
+	if decoded, err := url.QueryUnescape(value); err == nil {
+		return decoded
+	}
+	return value
 }
 
 func rejectElements(names []xml.Name) error {
@@ -179,7 +190,7 @@ func (c *Configuration) HasTarget(target string) bool {
 // FindRule returns the first rule that sends event to target, or nil.
 func (c *Configuration) FindRule(target string, event *feedapi.Event) *Rule {
 	for index := range c.Rules {
-		if rule := &c.Rules[index]; rule.target == target && rule.filter.Matches(event) {
+		if rule := &c.Rules[index]; rule.target == target && (rule.filter.Matches(event) || rule.decodedFilter.Matches(event)) {
 			return rule
 		}
 	}

@@ -56,6 +56,14 @@ func TestRulesSelectEventsAfterARoundTrip(t *testing.T) {
 	}
 }
 
+func TestFilterSelectsByItsPlainAndItsDecodedValue(t *testing.T) {
+	c, err := Parse(formatDocument(queue+created+formatFilter("prefix", "road+map/zoom%3D14/"), queue+created+formatFilter("suffix", "100%")))
+	require.NoError(t, err)
+	for key, isSelected := range map[string]bool{"road map/zoom=14/0": true, "road+map/zoom%3D14/0": true, "road map/zoom=15/0": false, "100%": true} {
+		require.Equal(t, isSelected, c.FindRule("cdn", &feedapi.Event{Key: key, Type: feedapi.TypeCreated}) != nil, key)
+	}
+}
+
 func TestUnsupportedDocumentsAreRefusedWithTheirCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"<LifecycleConfiguration/>": "MalformedXML",
