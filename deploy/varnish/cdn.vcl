@@ -4,6 +4,17 @@ vcl 4.1;
 import directors;
 import purge;
 
+# A probe cannot use the admin port. A running proxy refuses this invalid path at once, without a line in its audit trail.
+probe default {
+    .url = "/%";
+    .expected_response = 400;
+    .interval = 1s;
+    .timeout = 2s;
+    .window = 3;
+    .threshold = 1;
+    .initial = 1;
+}
+
 backend proxy_0 { .host = "127.0.0.1"; .port = "9000"; .connect_timeout = 1s; }
 backend proxy_1 { .host = "127.0.0.1"; .port = "9001"; .connect_timeout = 1s; }
 
@@ -11,13 +22,12 @@ backend proxy_1 { .host = "127.0.0.1"; .port = "9001"; .connect_timeout = 1s; }
 acl purgers { "127.0.0.1"; }
 
 sub vcl_init {
-    new proxies = directors.round_robin();
+    new proxies = directors.shard();
     proxies.add_backend(proxy_0);
     proxies.add_backend(proxy_1);
 }
 
 sub vcl_recv {
-    set req.backend_hint = proxies.backend();
     if (req.method == "PURGE") {
         if (client.ip !~ purgers) {
             return (synth(403));
@@ -26,10 +36,17 @@ sub vcl_recv {
         # the old version, and `return (purge)` would skip it.
         set req.ttl = 0.001ms;
         set req.grace = 0s;
+        # The fetch may be for another Origin.
+        set req.hash_ignore_vary = true;
         return (hash);
     }
     if (req.method != "GET" && req.method != "HEAD" && req.method != "OPTIONS") {
         return (synth(405));
+    }
+    # Varnish would read a large response at full speed, and hold it in memory for a slow viewer.
+    if (req.restarts > 0) {
+        set req.backend_hint = proxies.backend(by=URL);
+        return (pipe);
     }
     # List the buckets for which `ecstore notify` runs. Nothing would purge the others.
     if (req.url !~ "^/(tiles)/.") {
@@ -64,11 +81,20 @@ sub vcl_hit { call purge_all_variants; }
 sub vcl_miss { call purge_all_variants; }
 
 sub vcl_backend_fetch {
+    # A retry goes to another proxy. On a saturated link the first bytes of a download take long, so it waits longer.
+    set bereq.backend = proxies.backend(by=URL, alt=bereq.retries);
+    set bereq.first_byte_timeout = 12s;
+    if (bereq.retries > 0) {
+        set bereq.first_byte_timeout = 90s;
+    }
+    # A download that waits for its storage servers then sends a byte every 5 s.
+    set bereq.http.X-Ecstore-Heartbeat = "1";
     if (!bereq.uncacheable) {
         # With a host name under the proxies' --domain, the same path would name another object.
         set bereq.http.Host = "ecstore";
         unset bereq.http.If-Modified-Since;
         unset bereq.http.If-None-Match;
+        unset bereq.http.X-Amz-Tagging-Directive;
     }
     return (fetch);
 }
@@ -76,6 +102,10 @@ sub vcl_backend_fetch {
 sub vcl_backend_response {
     if (beresp.status == 503 && bereq.retries == 0) {
         return (retry);
+    }
+    # 10 MB or more. vcl_deliver restarts the request.
+    if (bereq.method == "GET" && beresp.http.Content-Length ~ "^\d{8}") {
+        return (error(599));
     }
     if (bereq.uncacheable) {
         return (deliver);
@@ -87,7 +117,7 @@ sub vcl_backend_response {
     set beresp.ttl = 1h;
     set beresp.grace = 0s;
     set beresp.keep = 0s;
-    if ((beresp.status != 200 && beresp.status != 404) || beresp.http.Content-Length ~ "^\d{8}" || beresp.http.Cache-Control ~ "(?i)no-store|private") {
+    if ((beresp.status != 200 && beresp.status != 404) || beresp.http.Cache-Control ~ "(?i)no-store|private") {
         set beresp.ttl = 0s;
         set beresp.uncacheable = true;
     }
@@ -95,12 +125,18 @@ sub vcl_backend_response {
 }
 
 sub vcl_backend_error {
-    if (bereq.retries == 0) {
+    if (beresp.status != 599 && bereq.retries == 0) {
         return (retry);
     }
 }
 
 sub vcl_deliver {
+    if (resp.status == 599) {
+        return (restart);
+    }
+    # Only the proxy knows whether two versions share a date. Varnish would evaluate these headers again on its response.
+    unset req.http.If-Modified-Since;
+    unset req.http.Range;
     set resp.http.X-Cache-Status = "MISS";
     if (obj.hits > 0) {
         set resp.http.X-Cache-Status = "HIT";

@@ -5,9 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,27 +14,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ecstore/internal/testutil/testport"
 	"ecstore/test/clients"
 )
 
-// startVarnish runs deploy/varnish/cdn.vcl in front of two origins on 127.0.0.1. It returns its URL and its working directory.
+// startVarnish takes two origins on 127.0.0.1.
 func (h *harness) startVarnish(firstOrigin, secondOrigin string) (endpoint, directory string) {
-	_, err := exec.LookPath("varnishd")
-	clients.RequireInstalled(h.t, "varnishd", err)
-	configuration, err := os.ReadFile("../../deploy/varnish/cdn.vcl")
-	require.NoError(h.t, err)
-	getPort := func(origin string) string { return `"` + strings.TrimPrefix(origin, "http://127.0.0.1:") + `"` }
-	directory = h.t.TempDir()
-	path, address := filepath.Join(directory, "cdn.vcl"), fmt.Sprint("127.0.0.1:", testport.Reserve(h.t, 1))
-	require.NoError(h.t, os.WriteFile(path, []byte(strings.NewReplacer(`"9000"`, getPort(firstOrigin), `"9001"`, getPort(secondOrigin), "(tiles)", h.bucket).Replace(string(configuration))), 0o600))
-	h.startProcess(nil, []string{"PATH=" + os.Getenv("PATH")}, "varnishd", "-j", "none", "-F", "-n", directory, "-f", path, "-a", address, "-T", "none",
-		"-s", "malloc,16m", "-p", "thread_pool_min=10", "-p", "vsl_space=1m", "-p", "http_gzip_support=off", "-p", "cli_timeout=300")
-	h.WaitUntil("Varnish answers", func() bool {
-		response, err := http.Post("http://"+address, "", nil)
-		return err == nil && response.Body.Close() == nil
-	})
-	return "http://" + address, directory
+	return clients.StartVarnish(h.t, h.bucket, strings.TrimPrefix(firstOrigin, "http://"), strings.TrimPrefix(secondOrigin, "http://"))
 }
 
 // fetchURL returns the status, the cache status and the body, separated by spaces. It may run on any goroutine.
@@ -95,11 +78,15 @@ func testPurgeOfVarnish(h *harness) {
 	waitForHits("404", "")
 }
 
-// The fetch has read the old version, and its response arrives after the purge.
+// The fetch has read the old version, and its response arrives after the purge. The cache already has the tile for another origin.
 func testPurgeDuringAFetch(h *harness) {
 	var requestCount atomic.Int64
 	release := make(chan struct{})
-	origin := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+	origin := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Vary", "Origin")
+		if request.Header.Get("Origin") != "https://fetching.example.com" {
+			return
+		}
 		render := requestCount.Add(1)
 		select {
 		case <-release:
@@ -110,7 +97,11 @@ func testPurgeDuringAFetch(h *harness) {
 	h.t.Cleanup(origin.Close)
 	endpoint, directory := h.startVarnish(origin.URL, origin.URL)
 	tileURL, answers := endpoint+"/"+h.bucket+"/0.png", make(chan string, 2)
-	go func() { answers <- h.fetchURL(http.MethodGet, tileURL, http.Header{}) }()
+	require.Equal(h.t, "200 MISS ", h.fetchURL(http.MethodGet, tileURL, http.Header{"Origin": {"https://cached.example.com"}}))
+	fetchTile := func() string {
+		return h.fetchURL(http.MethodGet, tileURL, http.Header{"Origin": {"https://fetching.example.com"}})
+	}
+	go func() { answers <- fetchTile() }()
 	h.WaitUntil("the fetch has begun", func() bool { return requestCount.Load() == 1 })
 	go func() { answers <- h.fetchURL("PURGE", tileURL, http.Header{}) }()
 	h.WaitUntil("the purge has ended or waits for the fetch", func() bool {
@@ -121,5 +112,5 @@ func testPurgeDuringAFetch(h *harness) {
 	})
 	close(release)
 	require.Contains(h.t, []string{<-answers, <-answers}, "200 MISS render 1")
-	require.Equal(h.t, "200 MISS render 2", h.fetchURL(http.MethodGet, tileURL, http.Header{}))
+	require.Equal(h.t, "200 MISS render 2", fetchTile())
 }

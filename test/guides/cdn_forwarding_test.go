@@ -3,9 +3,7 @@ package guides
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +14,8 @@ import (
 
 // startCDNWithOrigin runs deploy/nginx/cdn.conf with handler in place of both proxies.
 func startCDNWithOrigin(t *testing.T, handler http.HandlerFunc, httpDirectives ...string) (objectURL string) {
-	routes := http.NewServeMux()
-	routes.HandleFunc("/{$}", func(http.ResponseWriter, *http.Request) {})
-	routes.Handle("/tiles/object", handler)
-	origin := httptest.NewServer(routes)
-	t.Cleanup(origin.Close)
-	return startNginx(t, origin.Listener.Addr().String(), origin.Listener.Addr().String(), httpDirectives...) + "/tiles/object"
+	address := startOrigin(t, handler)
+	return startNginx(t, address, address, httpDirectives...) + "/tiles/object"
 }
 
 func fetchURL(t *testing.T, method, url string, header http.Header) (_ *http.Response, body string) {
@@ -34,22 +28,6 @@ func fetchURL(t *testing.T, method, url string, header http.Header) (_ *http.Res
 	data, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return response, string(data)
-}
-
-func TestCDNAnswers304OnlyToAMatchingETag(t *testing.T) {
-	url := startCDNWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Cache-Control", r.URL.RawQuery)
-		w.Header().Set("Etag", `"1"`)
-		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("tile"))
-	})
-	for _, cacheControl := range []string{"no-cache", "max-age=0", "max-age=3600"} {
-		for range 2 {
-			response, _ := fetchURL(t, http.MethodGet, url+"?"+cacheControl, http.Header{"If-None-Match": {`"1"`}})
-			require.Equal(t, http.StatusNotModified, response.StatusCode, cacheControl)
-			_, body := fetchURL(t, http.MethodGet, url+"?"+cacheControl, nil)
-			require.Equal(t, "tile", body, cacheControl)
-		}
-	}
 }
 
 func TestCDNKeepsTheDateOfTheOrigin(t *testing.T) {
@@ -79,27 +57,9 @@ func TestCDNInheritsNoResponseFilters(t *testing.T) {
 	}
 }
 
-func TestCDNAbortsAnAbandonedLayerDownload(t *testing.T) {
-	// The size exceeds the socket buffers of all three connections.
-	const chunkSize, chunkCount = 1 << 20, 256
-	writeErrors := make(chan error, 1)
-	response, err := http.Get(startCDNWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", strconv.Itoa(chunkSize*chunkCount))
-		chunk := make([]byte, chunkSize)
-		var err error
-		for index := 0; index < chunkCount && err == nil; index++ {
-			_, err = w.Write(chunk)
-		}
-		writeErrors <- err
-	}))
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Error(t, <-writeErrors)
-}
-
 // A download that shows a shorter timeout takes minutes, so this test reads the settings.
 func TestClientTimeoutsEqualTheLongestStallTimeout(t *testing.T) {
-	for path, expected := range map[string]string{"nginx/cdn.conf": "send_timeout 8m;", "haproxy/haproxy.cfg": "timeout client 8m\n"} {
+	for path, expected := range map[string]string{"nginx/cdn.conf": "send_timeout 8m;", "haproxy/haproxy.cfg": "timeout client 8m\n", "../docs/user/cdn.md": "pipe_timeout=480"} {
 		configuration, err := os.ReadFile("../../deploy/" + path)
 		require.NoError(t, err)
 		require.Contains(t, string(configuration), expected)

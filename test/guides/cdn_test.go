@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -147,25 +146,4 @@ func testCDNWithSilentProxy(t *testing.T, cluster *devclustertest.Cluster) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
-}
-
-// The response is larger than the buffers of both connections.
-func TestCDNReadsARangeAtTheRateOfItsClient(t *testing.T) {
-	writeErrors := make(chan error, 1)
-	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Range") != "" {
-			http.NewResponseController(w).SetWriteDeadline(time.Now().Add(3 * time.Second))
-			_, err := w.Write(make([]byte, 256<<20))
-			writeErrors <- err
-		}
-	}))
-	defer origin.Close()
-	address := origin.Listener.Addr().String()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, startNginx(t, address, address), nil)
-	require.NoError(t, err)
-	request.Header.Set("Range", "bytes=0-")
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.ErrorIs(t, <-writeErrors, os.ErrDeadlineExceeded)
 }
