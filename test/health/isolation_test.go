@@ -1,6 +1,7 @@
 package health
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -22,6 +23,12 @@ func TestProxyIsNotReadyOnlyWhileAnotherReachesMoreServers(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), client.ErrIsolated.Error())
 	})
 	require.NoError(t, checkReady("proxy-1"))
+	for index, endpoint := range h.Endpoints {
+		response, err := http.Get(endpoint)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, index == 0, response.Close, "only the isolated proxy closes a connection after an error")
+	}
 
 	// To the proxies, this is an outage of five servers.
 	h.SetFaults(blocked, "proxy-1")

@@ -15,12 +15,9 @@ import (
 )
 
 const (
-	// unconfirmedClientHeader is set by a load balancer, which cannot probe its client as the proxy does.
+	// A load balancer that ends TCP sets either header, because it answers the probes itself.
 	unconfirmedClientHeader = "x-ecstore-unconfirmed-client"
-	// unconfirmedBodyHeader is set for every change, because the balancer forwards the head before it knows when the body arrives.
-	unconfirmedBodyHeader = "x-ecstore-unconfirmed-body"
-	// maxBodyDelay is the time after the head within which a body is as recent as the head.
-	maxBodyDelay = 250 * time.Millisecond
+	unconfirmedBodyHeader   = "x-ecstore-unconfirmed-body"
 	// lateFINDelay covers the balancer's delayed acknowledgement, and a round trip of 50 ms for the FIN that follows it.
 	lateFINDelay = 100 * time.Millisecond
 
@@ -91,7 +88,7 @@ func (r *request) PollProbe(startTime *time.Duration) (isAnswered bool) {
 
 // GetProofAge implements object.Client. A load balancer marks a request that may be older than the previous response on its connection.
 func (r *request) GetProofAge() (age time.Duration, hasProof bool) {
-	if r.Headers.Get(unconfirmedClientHeader) != "" {
+	if r.hasUnconfirmedClient() {
 		return 0, false
 	}
 	return r.Exchange.GetProofAge()
@@ -149,11 +146,14 @@ func (r *request) explainAbandonment(err error) error {
 	return err
 }
 
+func (r *request) hasUnconfirmedClient() bool {
+	return r.Headers.Get(unconfirmedClientHeader) != "" || r.Headers.Get(unconfirmedBodyHeader) != ""
+}
+
 // waitForLateFIN follows the last input of a change, which the network may have delayed beyond the client's timeout.
 // A load balancer answers every probe itself, so only the FIN that follows that input shows that its client has left.
 func (r *request) waitForLateFIN() {
-	hasLateBody := r.Headers.Get(unconfirmedBodyHeader) != "" && r.config.Now().Sub(r.now) > maxBodyDelay
-	if !r.hasWaitedForFIN && (hasLateBody || r.Headers.Get(unconfirmedClientHeader) != "") {
+	if !r.hasWaitedForFIN && r.hasUnconfirmedClient() {
 		time.Sleep(lateFINDelay)
 		r.hasWaitedForFIN = r.ContentLength == 0
 	}

@@ -159,9 +159,11 @@ func TestChangeOfAClientThatAcknowledgesNothingIsNotMade(t *testing.T) {
 func TestChangeOfAnUnconfirmedClientWaitsForItsFIN(t *testing.T) {
 	f := newFixture(t)
 	for _, change := range append(changesWithBody, objectChange{"DELETE", "/tiles/a", ""}) {
-		start := time.Now()
-		require.Less(t, f.sendSigned(change.method, change.target, change.body, "X-Ecstore-Unconfirmed-Client: 1").StatusCode, 300)
-		require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond, change.target)
+		for _, header := range []string{"X-Ecstore-Unconfirmed-Client: 1", "X-Ecstore-Unconfirmed-Body: 1"} {
+			start := time.Now()
+			require.Less(t, f.sendSigned(change.method, change.target, change.body, header).StatusCode, 300)
+			require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond, "%s %s", change.target, header)
+		}
 	}
 }
 

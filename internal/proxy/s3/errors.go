@@ -108,6 +108,9 @@ func truncateText(text string) string {
 func (s *Server) sendError(r *request, err error) {
 	failure := classifyError(err)
 	r.stopHeartbeat()
+	if s.config.IsIsolated != nil && s.config.IsIsolated() {
+		r.DisableKeepAlive()
+	}
 	if r.Status == 0 && r.operation == stsOperation {
 		err = errors.Join(err, r.sendSTSError(failure))
 	} else if r.Status == 0 && failure == errSlowDown {

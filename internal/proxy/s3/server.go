@@ -68,6 +68,8 @@ type Config struct {
 	AccessLog bool
 	// AuditLog logs only the requests that can change something, and those that are denied.
 	AuditLog bool
+	// IsIsolated, if not nil, makes an error close its connection while it is true. A packet-level balancer can then choose another proxy.
+	IsIsolated func() bool
 	// TrustedBalancers are the networks whose X-Forwarded-For gives the log the address of a client.
 	TrustedBalancers []netip.Prefix
 	// BucketMetrics counts the requests and bytes of each bucket. It is off by default because it costs three lookups per request, and

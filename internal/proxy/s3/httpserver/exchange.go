@@ -58,6 +58,9 @@ type Exchange struct {
 // from a shutdown of the sending side alone. It does not block, and any goroutine may call it.
 func (e *Exchange) IsCanceled() bool { return e.worker.socket.transport.IsClosedByPeer() }
 
+// DisableKeepAlive closes the connection after the response.
+func (e *Exchange) DisableKeepAlive() { e.worker.keepAlive = false }
+
 // ReleaseStrings lets another request reuse the memory of the method, the target and the headers. No part of them may be used afterwards.
 func (e *Exchange) ReleaseStrings() {
 	buffer.Put(e.worker.head)
