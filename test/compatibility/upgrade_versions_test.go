@@ -156,7 +156,7 @@ func TestRollingUpgradeKeepsVersions(t *testing.T) {
 		}
 	})
 	for batch := range slices.Chunk(u.listNames(clusterfile.RoleStorage), 4) {
-		u.repeatCommand(u.current, append([]string{"node", "ok-to-stop"}, batch...)...)
+		u.repeatCommand(u.current, append([]string{"node", "ok-to-stop", "--max-unavailable", "4"}, batch...)...)
 		u.runVersionedLoad(histories, []int{0, 1, 2}, func() { u.restartWith(u.current, batch...) })
 	}
 	setStatus(0, types.BucketVersioningStatusSuspended)
