@@ -59,7 +59,7 @@ type Injector struct {
 	classifier classifier
 }
 
-// NewInjector checks that every fault can be applied, and changes nothing.
+// NewInjector checks that every fault can be applied, and changes nothing. dataset may be nil if log gets no operation.
 func NewInjector(ctx context.Context, options Options, clusterPath string, dataset *workload.Dataset, log *history.Log) (*Injector, error) {
 	if clusterPath == "" {
 		return nil, errors.New("faults need a cluster file, which names the processes")
@@ -196,7 +196,7 @@ func (i *Injector) addEvent(event *Event) {
 // ctx has ended. Every process is running again when it returns.
 func (i *Injector) Start(ctx context.Context, progress io.Writer) (finish func()) {
 	// The placement depends on the ID of the bucket, which may not exist yet in NewInjector.
-	if servers := i.backlogs.servers; len(servers) > 0 && len(i.classifier.serverProcesses) > serversPerKey {
+	if servers := i.backlogs.servers; i.dataset != nil && len(servers) > 0 && len(i.classifier.serverProcesses) > serversPerKey {
 		i.classifier.listKeyServers, i.placementError = readPlacement(ctx, servers, i.dataset)
 	}
 	i.classifier.origin, i.progress = i.log.Now(), progress
