@@ -8,4 +8,4 @@
 
 **Fix.** PutBucketPolicy refuses the action below version 4. The parsers of CORS and lifecycle documents were compared too, and have no such element. The cost is one more field of a parsed policy.
 
-**Test.** `TestPolicyWithTheTagsOfVersionsRequiresClusterVersion4`.
+**Tests.** `TestPolicyWithTheTagsOfVersionsRequiresClusterVersion4`. `TestReleaseAcceptsEachPolicyThatThisBuildAcceptsBesideIt` tests the rule for every action in the source, against the binaries of the releases.
