@@ -61,6 +61,8 @@ type cluster struct {
 	faultRandom *rand.Rand
 	// servers names the storage servers that hold slots, in random order.
 	servers []string
+	// violations has those of all buckets of the processes.
+	violations *[]Violation
 	// repairWaitStart is set during waitUntilRepaired.
 	repairWaitStart atomic.Pointer[time.Time]
 }
@@ -68,7 +70,9 @@ type cluster struct {
 // startCluster passes arguments to `ecstore dev`.
 func startCluster(t *testing.T, nodeCount int, arguments ...string) *cluster {
 	t.Parallel()
-	c := &cluster{t: t, faultRandom: newFaultRandom(t)}
+	c := &cluster{t: t, faultRandom: newFaultRandom(t), violations: new([]Violation)}
+	// This runs after the cleanup that prints the logs of the processes, since CI keeps only the end of the output.
+	t.Cleanup(func() { reportViolations(t, *c.violations) })
 	c.Cluster = devclustertest.Start(t, devclustertest.Options{NodeCount: nodeCount, Arguments: append(arguments, "--proxies", fmt.Sprint(proxyCount), "--partitions", fmt.Sprint(partitionCount))})
 	for _, process := range c.FilterByRole(clusterfile.RoleStorage) {
 		c.servers = append(c.servers, process.ID)
@@ -83,7 +87,7 @@ func startCluster(t *testing.T, nodeCount int, arguments ...string) *cluster {
 
 // createBucket returns the same processes with the clients and the empty history of a new bucket.
 func (c *cluster) createBucket(bucket string) *cluster {
-	c = &cluster{Cluster: c.Cluster, Recorder: NewRecorder(), t: c.t, faultRandom: c.faultRandom, servers: c.servers}
+	c = &cluster{Cluster: c.Cluster, Recorder: NewRecorder(), t: c.t, faultRandom: c.faultRandom, servers: c.servers, violations: c.violations}
 	for index := range proxyCount {
 		transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 		c.t.Cleanup(transport.CloseIdleConnections)
@@ -261,7 +265,9 @@ func reportViolations(t *testing.T, violations []Violation) {
 			t.Errorf("%s: %s", violation.Rule, violation.Message)
 		}
 	}
-	assert.Empty(t, counts, "violations by rule")
+	if len(counts) > 0 {
+		t.Errorf("violations by rule: %v", counts)
+	}
 }
 
 func TestSavedHistory(t *testing.T) {
@@ -288,7 +294,10 @@ func (c *cluster) checkHistory() Result {
 	}
 	c.t.Logf("RESULT requests=%d violations=%d validated_dates=%d conditional_statuses=%v increments=%d kept_versions=%d events=%d max_reported_backend_requests=%d permitted_refusals=%v",
 		len(history.Requests), len(result.Violations), result.ValidatedDateCount, result.ConditionalCounts, result.IncrementCount, result.KeptVersionCount, result.EventCount, result.MaxBackendRequests, refusalCounts)
-	reportViolations(c.t, result.Violations)
+	if len(result.Violations) > 0 {
+		*c.violations = append(*c.violations, result.Violations...)
+		c.t.Fail()
+	}
 	if c.t.Failed() && *outputDirectory != "" {
 		directory, err := os.MkdirTemp(*outputDirectory, strings.ReplaceAll(c.t.Name(), "/", "-"))
 		require.NoError(c.t, err)

@@ -15,6 +15,7 @@ import (
 	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/proxy/s3/copyrun"
 	"ecstore/internal/proxy/s3/httpserver"
@@ -53,7 +54,11 @@ func classifyError(err error) *s3err.Error {
 	case errors.Is(err, errProbeUnanswered):
 		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "the proxy could not confirm in time that the client is still connected; retry with backoff"}
 	case errors.Is(err, object.ErrUnavailable), errors.Is(err, object.ErrSourceChanged):
-		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: "too few servers are available; retry with backoff"}
+		message := "too few servers are available; retry with backoff"
+		if refusal, found := errors.AsType[protocol.Refusal](err); found {
+			message += " (" + refusal.Error() + ")"
+		}
+		return &s3err.Error{Code: s3err.ServiceUnavailable, Message: message}
 	case errors.Is(err, object.ErrNotFound):
 		return &s3err.Error{Code: s3err.NoSuchKey, Message: "the key does not exist"}
 	case errors.Is(err, object.ErrPreconditionFailed):
