@@ -81,3 +81,16 @@ func TestPromotedFlagNeedsClusterVersion5(t *testing.T) {
 		})
 	}
 }
+
+//mutation:requires the record of a current version is written by a ballot
+func TestAbandonedDeletionOfTheCurrentVersionBlocksNoWrite(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		const key = "b/tile"
+		p, cluster := newSmallProxy(t, t.TempDir())
+		id := requireVersion(t, p, key, nil)
+		cluster.GetHolder(key, 0).Stop()
+		_, err := p.DeleteVersion(key, id, nil, new(clientLostAtProbe))
+		require.ErrorIs(t, err, object.ErrAbandoned)
+		require.Equal(t, []object.HistoryID{requireVersion(t, p, key, nil), id}, listVersionIDs(t, p, key))
+	})
+}
