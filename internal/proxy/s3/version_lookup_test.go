@@ -1,7 +1,9 @@
 package s3_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func TestListingContinuesAfterADeletedNullVersion(t *testing.T) {
 type unreadableVersionStore struct{ object.VersionStore }
 
 func (unreadableVersionStore) GetVersion(object.GetRequest, object.HistoryID) (object.Object, error) {
-	return object.Object{}, object.ErrUnavailable
+	return object.Object{}, fmt.Errorf("%w: %w", object.ErrUnavailable, protocol.ErrNoQuorum)
 }
 
 func TestTagUpdateOfAnUnreadableDeleteMarkerDoesNotGet404(t *testing.T) {
@@ -42,7 +44,7 @@ func TestTagUpdateOfAnUnreadableDeleteMarkerDoesNotGet404(t *testing.T) {
 	f := newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond })
 	f.requireStatus(200, f.sendVersioning("Enabled"))
 	markerID := f.changeKey("DELETE", "a", "")
-	f.requireError(503, "ServiceUnavailable", f.sendSigned("DELETE", "/tiles/a?tagging&versionId="+markerID, ""))
+	require.Contains(t, f.requireStatus(503, f.sendSigned("DELETE", "/tiles/a?tagging&versionId="+markerID, "")).body, protocol.ErrNoQuorum.Error())
 }
 
 func TestNoncurrentVersionIsValidatedByItsDate(t *testing.T) {
@@ -54,4 +56,15 @@ func TestNoncurrentVersionIsValidatedByItsDate(t *testing.T) {
 	time.Sleep(time.Until(written.Add(2 * time.Second)))
 	f.changeKey("PUT", "a", "22")
 	f.requireStatus(304, f.sendSigned("GET", target, "", "If-Modified-Since: "+date))
+}
+
+// A parser that honors namespaces skips an element whose name has none.
+func TestElementsWithVariableNamesHaveTheNamespaceOfTheirDocument(t *testing.T) {
+	f := newVersionedFixture(t)
+	f.changeKey("PUT", "a", "1")
+	copied := f.sendSigned("PUT", "/tiles/b", "", "x-amz-copy-source: /tiles/a", "x-amz-checksum-algorithm: CRC32").body
+	f.changeKey("DELETE", "a", "")
+	listed := f.sendSigned("GET", "/tiles?versions", "").body
+	require.Regexp(t, "<ChecksumCRC32.*<DeleteMarker.*<Version", strings.ReplaceAll(copied+listed, "\n", ""))
+	require.NotContains(t, copied+listed, `xmlns=""`)
 }

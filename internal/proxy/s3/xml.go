@@ -62,9 +62,9 @@ func formatChecksumElements(attributes *metadata.Attributes, includeType bool) [
 	if attributes.Checksum.Algorithm == checksum.None {
 		return nil
 	}
-	elements := []namedElement{{xml.Name{Local: "Checksum" + attributes.Checksum.Algorithm.String()}, attributes.FormatChecksum()}}
+	elements := []namedElement{{xml.Name{Space: xmlNamespace, Local: "Checksum" + attributes.Checksum.Algorithm.String()}, attributes.FormatChecksum()}}
 	if includeType {
-		elements = append(elements, namedElement{xml.Name{Local: "ChecksumType"}, attributes.GetChecksumType()})
+		elements = append(elements, namedElement{xml.Name{Space: xmlNamespace, Local: "ChecksumType"}, attributes.GetChecksumType()})
 	}
 	return elements
 }
