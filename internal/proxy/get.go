@@ -29,6 +29,8 @@ type readCall struct {
 	cachedRange   *transfer.CachedRange
 	cachedVersion protocol.Version
 	needsBody     func(object.Info) bool
+	// isUncommitted says that the result is one that GetRequest.AcceptsUncommitted has accepted, which must not be cached.
+	isUncommitted bool
 	// releasePermit is nil unless the read has a permit of the fetchLimiter.
 	releasePermit func()
 }
@@ -87,6 +89,13 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 
 	options := read.Options{Known: call.entry.getState(), Conditional: request.NeedsBody != nil, NeedsOnlyResult: true}
 	options.ExpectsCopy = mayHaveCopy(request.Key) && p.getCopyPolicy(request).expectsCopy()
+	call.isUncommitted = false
+	if accepts := request.AcceptsUncommitted; accepts != nil {
+		options.AcceptsUncommitted = func(state protocol.State) bool {
+			call.isUncommitted = accepts(buildInfo(&state))
+			return call.isUncommitted
+		}
+	}
 	call.cachedVersion = options.Known.ID.Version
 	if !request.MetadataOnly {
 		if !request.BypassesCache {
@@ -123,7 +132,9 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 		if !request.MetadataOnly && mayHaveCopy(request.Key) {
 			p.getCopyPolicy(request).observeRead(call)
 		}
-		p.cache.validate(request.Key, call.entry, state)
+		if !call.isUncommitted {
+			p.cache.validate(request.Key, call.entry, state)
+		}
 		if request.NeedsStateID {
 			result.StateID = new(state.ID)
 		}
@@ -138,7 +149,7 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 		if marker != nil {
 			*marker = *state.Marker
 		}
-		if !request.MetadataOnly && call.isBodyRequired(state) {
+		if !request.MetadataOnly && !call.isUncommitted && call.isBodyRequired(state) {
 			err = p.attachBody(request, call, result)
 		}
 	}

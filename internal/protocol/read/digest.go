@@ -34,9 +34,9 @@ func (t *digestTable) getReply(slot protocol.Slot) *digestReply {
 }
 
 // chooseDigestSlots returns the slots of the first batch that get AllowsDigest. One slot always describes its state.
-// Each former holder may need one of the requests that a repetition would.
+// Each former holder may need one of the requests that a repetition would, and so may the read of another key that follows an accepted state.
 func (r *Read) chooseDigestSlots(batch *requestBatch) protocol.SlotSet {
-	if r.isBudgetTight() || batch.sources.Count() >= protocol.DataFragmentCount {
+	if r.isBudgetTight() || r.options.AcceptsUncommitted != nil || batch.sources.Count() >= protocol.DataFragmentCount {
 		return 0
 	}
 	digestCount := maxDigestCount - len(r.Assignment.GetFormerHolders())
