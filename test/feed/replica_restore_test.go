@@ -6,12 +6,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/tools/devcluster/devclustertest"
 )
 
 // changeAndLoseKeys follows a copy of the keys of putRestoredKeys. It returns the objects that a restore must leave as they are.
@@ -128,4 +131,43 @@ func testDeletionFlagEndsWithLostEvents(r *replication) {
 	r.source.expireCursor(progress.cursorName)
 	r.requireRefusal("has kept 1 keys", "--compare", "--delete")
 	require.Contains(t, r.destination.readObjects(), "tile")
+}
+
+func (h *harness) enableVersioning() {
+	_, err := h.s3.PutBucketVersioning(h.t.Context(), &s3.PutBucketVersioningInput{Bucket: &h.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
+	require.NoError(h.t, err)
+}
+
+// Each versioned bucket of the first cluster is once the primary and once the replica of one in the second.
+func TestRestoreAndRepairOfLostVersions(t *testing.T) {
+	t.Parallel()
+	options := devclustertest.Options{Arguments: []string{"--partitions", "8"}}
+	damaged, intact := devclustertest.Start(t, options), devclustertest.Start(t, options)
+	outgoing := newReplication(newHarness(t, damaged, "outgoing"), newHarness(t, intact, "outgoing"))
+	incoming := newReplication(newHarness(t, intact, "incoming"), newHarness(t, damaged, "incoming"))
+	// No server has a whole copy of an object of this size.
+	content := strings.Repeat("tile", 256<<10)
+	for _, r := range []*replication{outgoing, incoming} {
+		r.source.enableVersioning()
+		r.destination.enableVersioning()
+		for _, key := range []string{"overwritten", "tagged", "unchanged"} {
+			r.source.putObject(key, content)
+		}
+		r.requireCopy(`^3 copied`)
+	}
+	outgoing.source.putTag("tagged", "infrared")
+	expected := outgoing.source.readObjects()
+	damaged.RunCommand("repair", "status", "--wait")
+	// The servers are killed before they have stored the confirmation of this write, so its key usually fails HEAD and listings too.
+	outgoing.source.putObject("overwritten", content+"lost")
+	outgoing.source.loseDisks(5)
+
+	newReplication(outgoing.destination, outgoing.source).requireCopy(`^3 copied`, "--only-lost")
+	require.True(t, maps.Equal(expected, outgoing.source.readObjects()), "an object that has lost only its bytes keeps its tags")
+	incoming.source.putObject("overwritten", "second")
+	incoming.requireCopy(`^3 copied`)
+	outgoing.requireCopy(`0 failed`)
+	for _, r := range []*replication{outgoing, incoming} {
+		require.True(t, maps.Equal(r.source.readObjects(), r.destination.readObjects()), r.source.bucket)
+	}
 }

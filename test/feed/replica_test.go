@@ -249,10 +249,8 @@ func (h *harness) listVersions() (objectIDs, markerIDs []string) {
 
 func testReplicationOfVersionedBuckets(r *replication) {
 	source, t := r.source, r.source.t
-	for _, h := range []*harness{source, r.destination} {
-		_, err := h.s3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{Bucket: &h.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
-		require.NoError(t, err)
-	}
+	source.enableVersioning()
+	r.destination.enableVersioning()
 	deleteVersion := func(id string) {
 		_, err := source.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &source.bucket, Key: new("tile"), VersionId: &id})
 		require.NoError(t, err)

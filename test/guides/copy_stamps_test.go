@@ -3,6 +3,7 @@ package guides
 import (
 	"bytes"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -106,6 +107,21 @@ func testCopyKeepsTheETagOfUnevenParts(t *testing.T, cluster *devclustertest.Clu
 	require.NoError(t, err)
 	require.Equal(t, *original.ETag, *copied.ETag)
 	require.Empty(t, copied.Metadata)
+
+	// The filter answers as for an object whose part size changes 128 times, which would take 640 MiB.
+	destination.deleteObject("layer")
+	location := startFilter(t, source, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Query().Has("partNumber") && answerStatus(http.StatusNotImplemented)(w)
+	})
+	for _, expected := range []string{`^1 copied`, `^0 copied .* 1 unchanged`} {
+		output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
+		require.NoError(t, err, output)
+		require.Regexp(t, expected, output)
+	}
+	copied, err = destination.client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &destination.name, Key: new("layer")})
+	require.NoError(t, err)
+	require.Equal(t, *original.ETag, *copied.ETag)
+	require.True(t, reflect.DeepEqual(source.readObjects(), destination.readObjects()))
 }
 
 // The relay removes the key from the responses, which the SDK of the test could not decode either.
@@ -119,6 +135,21 @@ func testCopyOfMultipartObjectsWithKeysThatXMLLacks(t *testing.T, cluster *devcl
 	}
 	requireCopy(t, source, destination, `^3 copied`)
 	requireCopy(t, source, destination, `^0 copied .* 3 unchanged`)
+}
+
+// MinIO returns the token if a client has sent it after a space.
+func testCopyRemovesTheFramingFromTheContentEncoding(t *testing.T, cluster *devclustertest.Cluster) {
+	source, destination := createBucket(t, cluster.NewS3Client(0), "framing"), createBucket(t, cluster.NewS3Client(0), "framing-copy")
+	source.putObject("tile", compressTile("tile"), s3.PutObjectInput{ContentEncoding: new("gzip")})
+	location := startRelay(t, source, func(response *http.Response, body string) string {
+		if response.Header.Get("Content-Encoding") != "" {
+			response.Header.Set("Content-Encoding", "gzip, aws-chunked")
+		}
+		return body
+	})
+	output, err := runCopy(t, formatCopyCredentials(source, destination), location, destination.formatLocation())
+	require.NoError(t, err, output)
+	require.Equal(t, source.readObjects(), destination.readObjects())
 }
 
 // The relay refuses the reads of a key until that has been written.

@@ -44,7 +44,7 @@ func TestGuides(t *testing.T) {
 		"swift-percent": testCopyFromSwiftManifestWithBarePercentSign, "long-tags": testCopyUploadsLongTagsWithTheBytes,
 		"superseded": testDelayedWriteOfASupersededRun, "deleted": testCopyKeepsAKeyThatIsDeletedDuringTheRun,
 		"dry-run": testDryRunAndDeletionLimit, "modified": testCopyRestoresMetadataThatWasChangedAtTheDestination,
-		"no-xml":       testCopyOfMultipartObjectsWithKeysThatXMLLacks,
+		"framing": testCopyRemovesTheFramingFromTheContentEncoding, "no-xml": testCopyOfMultipartObjectsWithKeysThatXMLLacks,
 		"uneven-parts": testCopyKeepsTheETagOfUnevenParts, "unreadable-stamps": testCopyReplacesAndDeletesKeysWithUnreadableStamps,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,18 +22,32 @@ func (h *History) DiscardHead(headers string) (protocol.HistoryID, error) {
 		return id, err
 	}
 	// No conditional write can replace a head whose state cannot be established, so this write races with none.
+	envelope.HistoryID, err = h.chooseIDWithoutHead()
+	if err != nil {
+		return protocol.HistoryID{}, err
+	}
+	return envelope.HistoryID, h.Keys.WriteHidden(h.HeadKey, envelope, headers, nil)
+}
+
+// ChooseIDAfterLoss implements object.VersionStore.ChooseIDAfterLoss.
+func (h *History) ChooseIDAfterLoss() (protocol.HistoryID, error) {
+	if !h.isHeadLost() {
+		return protocol.HistoryID{}, object.ErrUnavailable
+	}
+	return h.chooseIDWithoutHead()
+}
+
+func (h *History) chooseIDWithoutHead() (protocol.HistoryID, error) {
 	wallNanos, err := h.Keys.ReadClock(h.HeadKey)
 	if err != nil {
 		return protocol.HistoryID{}, err
 	}
-	envelope.HistoryID = protocol.HistoryID{Nanos: wallNanos, Nonce: h.Keys.GenerateNonce() | 1}
-	if err := h.visitEntries(maxID, func(newest *object.Info) bool {
-		envelope.HistoryID.Nanos = max(wallNanos, getListedID(newest).Nanos+1)
+	id := protocol.HistoryID{Nanos: wallNanos, Nonce: h.Keys.GenerateNonce() | 1}
+	err = h.visitEntries(maxID, func(newest *object.Info) bool {
+		id.Nanos = max(wallNanos, getListedID(newest).Nanos+1)
 		return false
-	}); err != nil {
-		return protocol.HistoryID{}, err
-	}
-	return envelope.HistoryID, h.Keys.WriteHidden(h.HeadKey, envelope, headers, nil)
+	})
+	return id, err
 }
 
 func (h *History) isHeadLost() bool {

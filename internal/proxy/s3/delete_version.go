@@ -46,7 +46,7 @@ func (s *Server) writeDeleteMarker(r *request, key string, condition *object.Con
 	envelope, headers := r.getEnvelope(), metadata.Headers{LastModified: r.now}
 	envelope.IsHidden = true
 	info, err := s.config.Store.Put(object.PutRequest{
-		Key: r.bucket.FormatKey(key), Client: r.getWriteClient(), Condition: condition, Versioning: r.bucket.GetWriteVersioning(true),
+		Key: r.bucket.FormatKey(key), Client: r.getWriteClient(), Condition: condition, Versioning: s.getWriteVersioning(r, true),
 		Body: strings.NewReader(""), Headers: headers.Encode(), DateHeaders: metadata.DateHeaders,
 		Finish: func(uint64) (string, error) { return envelope.Wrap(""), nil },
 	})

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io"
 
+	"ecstore/internal/fetch"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/proxy/s3/policy"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
 )
@@ -29,11 +31,7 @@ func (s *Server) parseExpectedState(r *request) error {
 		return err
 	}
 	if text == stamp.Unreadable {
-		if !s.isUnreadable(r.getStoreKey()) {
-			return errUnexpectedState
-		}
-		r.condition = nil
-		return nil
+		return s.prepareUnconditionalWrite(r)
 	}
 	expected, err := stamp.Parse(text)
 	if err != nil {
@@ -63,6 +61,26 @@ func (s *Server) parseExpectedState(r *request) error {
 	return s.confirmLoss(r, seen.Size)
 }
 
+// prepareUnconditionalWrite serves the expected state stamp.Unreadable, on which no condition can be evaluated.
+func (s *Server) prepareUnconditionalWrite(r *request) (err error) {
+	r.replacesUnreadable, r.condition = true, nil
+	if err := s.confirmUnreadable(r); err != nil || !r.bucket.IsVersioned() {
+		return err
+	} else if !s.isAllowed(r.caller, r.bucket, policy.DeleteObjectVersion, r.key) {
+		return s3err.ServiceUnavailable.Errorf("the current version cannot be read, and the access key must not delete versions")
+	}
+	r.idAfterLoss, err = s.getVersionStore().ChooseIDAfterLoss(r.getStoreKey())
+	return err
+}
+
+// confirmUnreadable is called again after the body, during which a client can have written the key.
+func (s *Server) confirmUnreadable(r *request) error {
+	if r.replacesUnreadable && !s.isUnreadable(r.getStoreKey()) {
+		return errUnexpectedState
+	}
+	return nil
+}
+
 // confirmLoss checks stamp.LostParameter. The writer may have met an outage that has ended since, and an object that can be read
 // again must not be replaced by an older one.
 func (s *Server) confirmLoss(r *request, size int64) error {
@@ -81,7 +99,8 @@ func (s *Server) confirmLoss(r *request, size int64) error {
 	result, err := s.config.Store.Get(object.GetRequest{
 		Key: r.getStoreKey(), BypassesCache: true, SelectRange: func(object.Info) (int64, int64) { return offset, length },
 	})
-	if err == nil {
+	isOpened := err == nil
+	if isOpened {
 		defer result.Close()
 		if result.Size != size {
 			return errUnexpectedState
@@ -89,12 +108,35 @@ func (s *Server) confirmLoss(r *request, size int64) error {
 			err = result.Body.WriteRange(io.Discard, offset, length)
 		}
 	}
-	isLost := errors.Is(err, object.ErrUnavailable) && !errors.Is(err, protocol.ErrDeadline)
 	switch {
-	case isLost:
-		return nil
 	case err == nil, errors.Is(err, object.ErrNotFound):
 		return errUnexpectedState
+	case isLastingRefusal(err) && (isOpened || s.verifyRefusal(r.getStoreKey())):
+		return nil
 	}
 	return err
+}
+
+// isLastingRefusal is false for a read that has failed by a timeout or by a lost connection.
+func isLastingRefusal(err error) bool {
+	return errors.Is(err, object.ErrUnavailable) && !errors.Is(err, protocol.ErrDeadline) && !errors.Is(err, fetch.ErrSourceUnavailable)
+}
+
+// verifyRefusal follows a refused Get, whose error does not tell missing fragments from those of overloaded servers.
+func (s *Server) verifyRefusal(storeKey string) bool {
+	verifier, isVerifier := s.config.Store.(interface{ VerifyRefusal(key string) bool })
+	return !isVerifier || verifier.VerifyRefusal(storeKey)
+}
+
+// getWriteVersioning lets a write from another cluster replace a version whose bytes are lost. The deletion of that version, which
+// any other write needs first, would be replicated, and destroy the last copy.
+func (s *Server) getWriteVersioning(r *request, keepsReplaced bool) *object.Versioning {
+	if r.replacesUnreadable {
+		return nil
+	}
+	versioning := r.bucket.GetWriteVersioning(keepsReplaced)
+	if versioning != nil && (r.stampedWrite != nil || r.query.Get(stamp.LostParameter) != "") {
+		versioning.MayDiscard = s.isAllowed(r.caller, r.bucket, policy.DeleteObjectVersion, r.key)
+	}
+	return versioning
 }

@@ -137,7 +137,7 @@ func (s *Server) completeMultipartUpload(r *request) error {
 	if err := s.retainBucket(r.bucket); err != nil {
 		return err
 	}
-	completion.Versioning = r.bucket.GetWriteVersioning(false)
+	completion.Versioning = s.getWriteVersioning(r, false)
 	r.startHeartbeat(s.config.HeartbeatInterval)
 	attributes, err := upload.Complete(s.config.Store, completion)
 	if err == nil {
@@ -181,6 +181,9 @@ func (r *request) parseCompletion() (multipart.Completion, error) {
 	}
 	body, err := r.readBody(maxListDocumentSize)
 	if err != nil {
+		return completion, err
+	}
+	if completion.Original, err = r.parseOriginalETag(); err != nil {
 		return completion, err
 	}
 	completion.Parts, err = parsePartReferences(body)

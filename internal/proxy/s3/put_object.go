@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"net/http"
 
@@ -30,7 +31,7 @@ func (s *Server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true, Versioning: r.bucket.GetWriteVersioning(false)})
+	info, err := s.storePayload(r, body, object.PutRequest{Key: r.getStoreKey(), Headers: headers.Encode(), Tags: tags, MayBeSuperseded: true, Versioning: s.getWriteVersioning(r, false)})
 	if err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		}
 		if err == nil {
 			// The bucket may have been deleted while the body arrived.
-			err = s.retainBucket(r.bucket)
+			err = cmp.Or(s.retainBucket(r.bucket), s.confirmUnreadable(r))
 		}
 		attributes.Envelope = r.getEnvelope()
 		return attributes.Encode(), err

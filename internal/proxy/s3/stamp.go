@@ -2,10 +2,14 @@ package s3
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -14,6 +18,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/feed"
 	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/proxy/s3/multipart"
 	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/s3err"
 )
@@ -138,15 +143,34 @@ func (s *Server) isUnreadable(storeKey string) bool {
 		return false
 	}
 	_, err := s.config.Store.Get(object.GetRequest{Key: storeKey, MetadataOnly: true})
-	return errors.Is(err, object.ErrUnavailable) && !errors.Is(err, protocol.ErrDeadline)
+	return isLastingRefusal(err)
+}
+
+// parseOriginalETag returns nil unless a completion has stamp.ETagParameter.
+func (r *request) parseOriginalETag() (*metadata.Attributes, error) {
+	text, hasParameter := r.query.Lookup(stamp.ETagParameter)
+	if !hasParameter {
+		return nil, nil
+	}
+	digestText, countText, _ := strings.Cut(text, "-")
+	digest, digestError := hex.DecodeString(digestText)
+	partCount, countError := strconv.Atoi(countText)
+	if digestError != nil || countError != nil || len(digest) != md5.Size || partCount < 2 || partCount > multipart.MaxPartNumber {
+		return nil, s3err.InvalidArgument.Errorf("%s is %.64q, and must be the ETag of an object of several parts, without quotes", stamp.ETagParameter, text)
+	}
+	if _, isRestore := r.query.Lookup(stamp.ExpectedParameter); !isRestore && r.stampedWrite == nil {
+		return nil, s3err.InvalidArgument.Errorf("%s needs %s or %s", stamp.ETagParameter, stamp.WriteParameter, stamp.ExpectedParameter)
+	}
+	return &metadata.Attributes{MD5: [md5.Size]byte(digest), PartCount: partCount}, nil
 }
 
 // getEnvelope returns the envelope of the version that r writes.
-func (r *request) getEnvelope() object.Envelope {
-	if r.stampedWrite == nil {
-		return object.Envelope{}
+func (r *request) getEnvelope() (envelope object.Envelope) {
+	if r.stampedWrite != nil {
+		envelope = r.stampedWrite.BuildEnvelope()
 	}
-	return r.stampedWrite.BuildEnvelope()
+	envelope.HistoryID = r.idAfterLoss
+	return envelope
 }
 
 // unprobedClient is the client of a write that is harmless after its client has left, because its stamp orders it.

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,6 +119,25 @@ func TestExpectedStateReplacesTheOrderOfStamps(t *testing.T) {
 	f.requireContent("a", []byte("first"))
 	f.requireStatus(200, f.putStamped(newStamp(1, 0), "lower stamp", formatExpectation()))
 	f.requireContent("a", []byte("lower stamp"))
+}
+
+func TestWriteOfAnUnreadableKeyYieldsToOneDuringItsBody(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("a", []byte("client"))
+	for _, expected := range []struct {
+		refusedReadCount, status int
+		content                  string
+	}{{1, 412, "client"}, {2, 200, "restored"}} {
+		var readCount atomic.Int64
+		f.injector.Store(new(func(method, _ string) error {
+			if method == "Get" && readCount.Add(1) <= int64(expected.refusedReadCount) {
+				return object.ErrUnavailable
+			}
+			return nil
+		}))
+		f.requireStatus(expected.status, f.sendSigned("PUT", "/tiles/a?"+stamp.ExpectedParameter+"="+stamp.Unreadable, "restored", "If-None-Match: *"))
+		f.requireContent("a", []byte(expected.content))
+	}
 }
 
 func TestStampedDeletionFreesFullDisks(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
+
+	"ecstore/internal/s3api/s3err"
 )
 
 const (
@@ -138,6 +140,10 @@ func (j *Job) Run(ctx context.Context) error {
 		if sourceKeyCount == 0 && j.Inventory == nil {
 			return errors.New("the source has no keys other than directory markers, so nothing was deleted: check its bucket and prefix")
 		}
+	} else if j.RestoresOnlyLost {
+		if _, err := j.processKeys(ctx, sourceKeys, j.copyKey); err != nil {
+			return fmt.Errorf("list the source: %w", err)
+		}
 	} else if _, err := j.processKeys(ctx, j.mergeKeys(sourceKeys, destinationKeys), j.copyKey); err != nil {
 		return err
 	}
@@ -197,7 +203,8 @@ func (j *Job) startRun(ctx context.Context) error {
 	if err := CheckPrefixes(j.Source.getPrefix(), j.Destination.getPrefix()); err != nil {
 		return err
 	}
-	if _, err := j.Destination.readFirstPage(ctx); err != nil {
+	// A key that cannot be read fails the listing, and the run may be about to replace it.
+	if _, err := j.Destination.readFirstPage(ctx); err != nil && getErrorCode(err) != s3err.ServiceUnavailable.Name {
 		return fmt.Errorf("destination: %w", err)
 	}
 	if source, isBucket := j.Source.(*Bucket); isBucket {

@@ -54,6 +54,12 @@ func parseDescription(header http.Header, responseMetadataPrefix string) (descri
 			d.headers[name] = value
 		}
 	}
+	// Some stores keep the token that described the upload's framing, and no store accepts it for a plain body.
+	if encodings := normalizeHeaders(d.headers)["Content-Encoding"]; encodings == "" {
+		delete(d.headers, "Content-Encoding")
+	} else if strings.Contains(strings.ToLower(d.headers["Content-Encoding"]), "aws-chunked") {
+		d.headers["Content-Encoding"] = encodings
+	}
 	for name, values := range header {
 		if suffix, isMetadata := strings.CutPrefix(name, responseMetadataPrefix); isMetadata {
 			d.headers[metadataPrefix+suffix] = strings.Join(values, ",")

@@ -45,6 +45,8 @@ type Completion struct {
 	Condition *object.Condition
 	// Envelope is that of the object.
 	Envelope object.Envelope
+	// Original, if not nil, has the MD5 and the part count of an object whose part sizes are unknown. The upload is a copy of it, and gets its ETag.
+	Original *metadata.Attributes
 	// Versioning has the meaning that it has in object.ComposeRequest.
 	Versioning *object.Versioning
 }
@@ -160,6 +162,12 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	}
 	attributes.UploadDigest, attributes.Envelope = digest, completion.Envelope
 	attributes.PartChecksums = cmp.Or(joinChecksums(parts, parts[0].Attributes.Checksum.Algorithm), joinChecksums(parts, checksum.CRC64NVME))
+	if original := completion.Original; original != nil {
+		if attributes.IsComposite {
+			return attributes, s3err.InvalidRequest.Errorf("a copy with the ETag of other parts cannot have a composite checksum")
+		}
+		attributes.MD5, attributes.PartCount, attributes.PartSizes, attributes.PartChecksums = original.MD5, original.PartCount, "", checksum.Value{}
+	}
 	request := object.ComposeRequest{
 		Key: u.Key, Client: completion.Client, Condition: completion.Condition, RecordKey: u.formatRecordKey(),
 		Attributes: attributes.Encode(), Headers: record.Headers.Encode(), Tags: record.Tags, DateHeaders: metadata.DateHeaders, GetDate: metadata.GetDate,
