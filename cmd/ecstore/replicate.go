@@ -102,8 +102,8 @@ func (f *replicateFlags) runReplicator(command *cobra.Command, locations []strin
 		case <-ticks:
 			logReplicationStatus(config.Logger, replicator.GetStatus())
 		case err := <-result:
-			if err == nil {
-				logReplicationStatus(config.Logger, replicator.GetStatus())
+			if status := replicator.GetStatus(); config.StopsWhenCurrent && status.Lag != nil {
+				logReplicationStatus(config.Logger, status)
 			} else if command.Context().Err() != nil && !config.StopsWhenCurrent {
 				return nil
 			}

@@ -166,7 +166,7 @@ func testComparisonAfterAnExpiredCursor(r *replication) {
 	r.destination.putObject("without a record", "last copy")
 	source.expireCursor(progress.cursorName)
 
-	output := r.catchUp()
+	output := r.requireRefusal("has kept 1 keys")
 	require.Contains(t, output, "the change feed has lost events")
 	require.Contains(t, output, "copied=2 ")
 	require.Contains(t, output, "remove them with --compare --delete\" count=1")

@@ -12,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"ecstore/internal/s3api/s3err"
 )
 
 // An ecstore destination refuses a write whose token is older than the start of another run that covers its key. No
@@ -54,7 +56,7 @@ func (b *Bucket) RegisterRun(ctx context.Context) (delay time.Duration, _ error)
 // that has no readable record of runs.
 func (b *Bucket) JoinRun(ctx context.Context) error {
 	_, err := b.requestToken(ctx, http.MethodGet)
-	if status := getStatusCode(err); status == http.StatusNotFound || status == http.StatusServiceUnavailable {
+	if getStatusCode(err) == http.StatusNotFound || getErrorCode(err) == s3err.ServiceUnavailable.Name {
 		_, err = b.requestToken(ctx, http.MethodPost)
 	}
 	return err

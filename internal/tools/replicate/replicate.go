@@ -278,19 +278,19 @@ func (r *Replicator) storeCheckpoints(ctx context.Context, s *session) error {
 			r.Logger.Warn("the cursor could not be stored, which will be retried", "error", err)
 		case current.ComparedKey != nil:
 		case target != nil && target.isReachedBy(current.position):
-			return r.describeCompletion(current)
+			return describeCompletion(current)
 		}
 	}
 	return ctx.Err()
 }
 
-// describeCompletion returns errCurrent unless a key keeps failing, or has not been deleted as requested.
-func (r *Replicator) describeCompletion(current *checkpoint) error {
+// describeCompletion returns errCurrent only if the two sites are equal.
+func describeCompletion(current *checkpoint) error {
 	switch {
 	case len(current.FailingKeys) > 0:
 		return fmt.Errorf("the destination is current, except for %d keys that keep failing, such as %q", len(current.FailingKeys), current.FailingKeys[0].Key)
-	case r.DeletesExtraKeys && current.ExtraKeyCount > 0:
-		return fmt.Errorf("the destination is current, but has kept %d keys that the source lacks and may have lost; review them, and repeat the command with --compare --delete", current.ExtraKeyCount)
+	case current.ExtraKeyCount > 0:
+		return fmt.Errorf("the destination is current, but has kept %d keys that the source lacks and may have lost; restore them and pass --compare, or review them and pass --compare --delete", current.ExtraKeyCount)
 	}
 	return errCurrent
 }
