@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,11 +26,28 @@ func formatCommand(command *cobra.Command) string {
 	return strings.Join(words, " ")
 }
 
-// recordAction follows a change that has succeeded, so its own failure is only a warning.
-func (s *operatorSession) recordAction(ctx context.Context, subjects ...string) {
+func (s *operatorSession) describeAction(subjects ...string) operator.Action {
 	host, _ := os.Hostname() // An empty name is still worth the log line.
-	action := operator.Action{Command: s.commandLine, User: cmp.Or(os.Getenv("SUDO_USER"), os.Getenv("USER")), Host: host, Subject: strings.Join(subjects, ",")}
-	if err := s.RecordAction(context.WithoutCancel(ctx), action); err != nil {
-		fmt.Fprintln(s.errorOutput, "The command has taken effect, but may be missing from the control plane's log:", err)
+	return operator.Action{Command: s.commandLine, User: cmp.Or(os.Getenv("SUDO_USER"), os.Getenv("USER")), Host: host, Subject: strings.Join(subjects, ",")}
+}
+
+// recordAction follows a change, so its own failure is only a warning.
+func (s *operatorSession) recordAction(ctx context.Context, subjects ...string) {
+	if err := s.RecordAction(context.WithoutCancel(ctx), s.describeAction(subjects...)); err != nil {
+		fmt.Fprintln(s.errorOutput, "The command may be missing from the control plane's log:", err)
 	}
+}
+
+// failedSubject marks the action of a command that has failed, and may have taken effect in part or in full.
+const failedSubject = "failed"
+
+// runAudited records the failure of a command after its first write, which may precede or follow its own call of recordAction.
+func (s *operatorSession) runAudited(ctx context.Context, run operatorFunc, arguments []string) error {
+	var hasChanged atomic.Bool
+	s.ReportChange = func() { hasChanged.Store(true) }
+	err := run(ctx, s, arguments)
+	if err != nil && hasChanged.Load() {
+		s.recordAction(ctx, failedSubject)
+	}
+	return err
 }

@@ -138,10 +138,11 @@ func newKeyListCommand() *cobra.Command {
 
 func newKeyRevokeCommand() *cobra.Command {
 	command := newOperatorCommand("revoke ID", "Delete an access key", cobra.ExactArgs(1), func(ctx context.Context, s *operatorSession, arguments []string) error {
-		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.RevokeAccessKey(ctx, log, arguments[0]) }); err != nil {
+		// The deletion takes effect long before the command ends, so its own transaction records it.
+		action := operator.PutAction(s.describeAction())
+		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.RevokeAccessKey(ctx, log, arguments[0], action) }); err != nil {
 			return err
 		}
-		s.recordAction(ctx)
 		return s.printMessage(map[string]any{"revoked": arguments[0]}, "Revoked %s.", arguments[0])
 	})
 	command.ValidArgsFunction = completeFromCluster(func(ctx context.Context, s *operatorSession) (ids []string) {

@@ -34,7 +34,9 @@ func newKeyExportCommand() *cobra.Command {
 				return fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
 			}
 		}
-		s.recordAction(ctx, exportedIDs...)
+		if err := s.RecordAction(ctx, s.describeAction(exportedIDs...)); err != nil {
+			return fmt.Errorf("no secret was printed, because the export cannot be recorded: %w", err)
+		}
 		encoder := json.NewEncoder(s.output)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(exported)

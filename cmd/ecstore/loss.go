@@ -151,9 +151,7 @@ func newAcceptLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		replaceHiddenRecords := func(store object.Store) error {
-			return s.ReplaceHiddenRecords(ctx, store, mirror.NewLog(store, s.credentials), loss)
-		}
+		replaceHiddenRecords := func(store object.Store) error { return s.replaceHiddenRecords(ctx, store, loss) }
 		if loss.IsEmpty() {
 			// An interrupted run may have left a gap in the catalog's log, which FindLoss does not see.
 			if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
@@ -176,9 +174,7 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		err = s.useRemainingServers(ctx, silent, replaceHiddenRecords)
-		printSkippedEntries(s, loss.Catalog)
-		if err != nil {
+		if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
 			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
 		}
 		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))

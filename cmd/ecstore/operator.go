@@ -41,7 +41,7 @@ func newOperatorCommand(use, short string, validateArguments cobra.PositionalArg
 			return err
 		}
 		defer session.Close()
-		return run(command.Context(), session, arguments)
+		return session.runAudited(command.Context(), run, arguments)
 	}
 	flags := command.Flags()
 	flags.String("dir", "", "directory of a dev cluster, in place of --control and --secret-file")

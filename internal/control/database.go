@@ -1,10 +1,12 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -55,6 +57,8 @@ type Database struct {
 	Etcd *clientv3.Client
 	// GetProcessMap is Access.GetMap. A member refuses a read or a transaction by the map that it returns.
 	GetProcessMap func() *placement.Map
+	// ReportChange, if not nil, is called after each transaction that may have changed the cluster, also if its outcome is unknown.
+	ReportChange func()
 }
 
 // Dial does not wait for a connection.
@@ -87,12 +91,10 @@ func Dial(access Access) (Database, error) {
 // skipLeaderlessMembers is a grpc.UnaryClientInterceptor. A member that is cut off from the others answers pings, but
 // would hold a request until its timeout. It refuses before it does anything, so a write can be repeated too.
 func skipLeaderlessMembers(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	switch request.(type) {
-	case *etcdserverpb.RangeRequest, *etcdserverpb.TxnRequest, *etcdserverpb.LeaseGrantRequest, *etcdserverpb.LeaseRevokeRequest:
-		ctx = clientv3.WithRequireLeader(ctx)
-	default:
+	if !needsLeader(request) {
 		return invoke(ctx, method, request, reply, connection, options...)
 	}
+	ctx = clientv3.WithRequireLeader(ctx)
 	for {
 		if err := invoke(ctx, method, request, reply, connection, options...); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			return err
@@ -102,15 +104,34 @@ func skipLeaderlessMembers(ctx context.Context, method string, request, reply an
 	}
 }
 
+func needsLeader(request any) bool {
+	switch request := request.(type) {
+	case *etcdserverpb.RangeRequest, *etcdserverpb.TxnRequest, *etcdserverpb.LeaseGrantRequest, *etcdserverpb.LeaseRevokeRequest,
+		*etcdserverpb.AlarmRequest, *etcdserverpb.MemberAddRequest, *etcdserverpb.MemberRemoveRequest:
+		return true
+	case *etcdserverpb.MemberListRequest:
+		return request.Linearizable
+	}
+	return false
+}
+
 // Commit runs operations as one linearizable transaction if all conditions hold.
 func (d Database) Commit(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	response, err := d.Etcd.Txn(d.addMapHeaders(ctx)).If(conditions...).Then(operations...).Commit()
+	if d.ReportChange != nil && (err != nil || response.Succeeded) && slices.ContainsFunc(operations, isChange) {
+		d.ReportChange()
+	}
 	if err != nil {
 		return nil, d.WrapError(err)
 	}
 	return response, nil
+}
+
+// isChange is false for a read, and for the writes with which a query asks the proxies and forgets those that have stopped.
+func isChange(operation clientv3.Op) bool {
+	return !operation.IsGet() && !bytes.HasPrefix(operation.KeyBytes(), []byte(reachabilityPrefix))
 }
 
 // ReadKeys is a linearizable read.

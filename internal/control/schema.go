@@ -65,6 +65,10 @@ const (
 	// DeletedBucketPrefix holds the store key prefix of each bucket that was deleted from version 2 on. A backup omits
 	// these keys, because a restore can revive a bucket.
 	DeletedBucketPrefix = "/v1/deleted-buckets/"
+	// RevokedKeyPrefix holds the ID of each access key that this control plane has revoked. A backup omits these keys.
+	RevokedKeyPrefix = "/v1/revoked-keys/"
+	// SkippedEntriesKey holds an operator.CatalogLoss from before it takes effect until a command has printed it.
+	SkippedEntriesKey = "/v1/skipped-entries"
 	// ActionKey holds the latest Action, from version 2 on.
 	ActionKey = "/v1/operator-action"
 	// PendingVotesKey holds succession.PendingVotes.Record, from cluster version 3 on.
@@ -72,11 +76,12 @@ const (
 	// FeedRestartKey exists from the acceptance of a loss until the change feeds have restarted, from cluster version 4 on.
 	FeedRestartKey = "/v1/feed-restart"
 	// OutboxPrefix holds the entries that have a number and are not in the catalog's log yet.
-	OutboxPrefix = "/v1/catalog-outbox/"
+	OutboxPrefix       = "/v1/catalog-outbox/"
+	reachabilityPrefix = "/v1/reachability/"
 	// ReachabilityRequestKey is written to make every proxy ping the storage servers.
-	ReachabilityRequestKey = "/v1/reachability/request"
+	ReachabilityRequestKey = reachabilityPrefix + "request"
 	// ReachabilityAnswerPrefix holds one ReachabilityAnswer per running proxy.
-	ReachabilityAnswerPrefix = "/v1/reachability/answers/"
+	ReachabilityAnswerPrefix = reachabilityPrefix + "answers/"
 )
 
 // RequestTimeout bounds one etcd request.

@@ -85,11 +85,12 @@ func (b *Bucket) FormatKey(key string) string {
 
 // AccessKey is one credential. It is immutable, like Bucket: an import can give its ID another secret or other permissions, with a new pointer.
 type AccessKey struct {
-	ID          string    `json:"id"`
-	Secret      string    `json:"secret"`
-	Description string    `json:"description,omitempty"`
-	Created     time.Time `json:"created"`
-	ReadOnly    bool      `json:"read_only,omitempty"`
+	ID          string `json:"id"`
+	Secret      string `json:"secret"`
+	Description string `json:"description,omitempty"`
+	// Created also identifies Secret: an import gives it a random fraction of a second whenever it stores another secret.
+	Created  time.Time `json:"created"`
+	ReadOnly bool      `json:"read_only,omitempty"`
 	// NoDeleteVersions denies every action that removes a version, and NoDelete also the writing of delete markers. Both need format 4.
 	NoDelete         bool `json:"no_delete,omitempty"`
 	NoDeleteVersions bool `json:"no_delete_versions,omitempty"`
@@ -107,6 +108,11 @@ func (k *AccessKey) IsExpired(now time.Time) bool {
 // HasSamePermissions ignores the secret and the expiry.
 func (k *AccessKey) HasSamePermissions(other *AccessKey) bool {
 	return k == other || k.ReadOnly == other.ReadOnly && k.NoDelete == other.NoDelete && k.NoDeleteVersions == other.NoDeleteVersions && slices.Equal(k.Buckets, other.Buckets)
+}
+
+// HasSameState reports whether other, which may be nil, is a copy of k. It does not read the secrets, which may be encrypted or unknown.
+func (k *AccessKey) HasSameState(other *AccessKey) bool {
+	return other != nil && k.ID == other.ID && k.Created.Equal(other.Created) && k.Description == other.Description && k.Expires.Equal(other.Expires) && k.HasSamePermissions(other)
 }
 
 // MatchScopes reports whether a scope is in the named bucket, and whether one contains its object key.

@@ -49,10 +49,10 @@ func (c Contents) ListBuckets() []*Bucket {
 // ListUndecryptedKeys returns the sorted IDs of the access keys whose secrets c lacks.
 func (c Contents) ListUndecryptedKeys() []string { return slices.Sorted(maps.Keys(c.undecryptedKeys)) }
 
-// AdoptSecrets completes the undecrypted keys of c that source has. A key never changes, so a copy of any age can supply it.
+// AdoptSecrets completes the undecrypted keys of c that source has in the same state. Another state may have a secret that has been withdrawn.
 func (c *Contents) AdoptSecrets(source Contents) {
-	for id := range c.undecryptedKeys {
-		if key := source.AccessKeys[id]; key != nil {
+	for id, undecrypted := range c.undecryptedKeys {
+		if key := source.AccessKeys[id]; undecrypted.HasSameState(key) {
 			c.AccessKeys[id] = key
 			delete(c.undecryptedKeys, id)
 		}
@@ -62,7 +62,7 @@ func (c *Contents) AdoptSecrets(source Contents) {
 	}
 }
 
-// ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is not added to AccessKeys.
+// ApplyChange is idempotent. An access key without a Secret, which could not be decrypted, is in AccessKeys afterwards only if c has that state of it.
 func (c *Contents) ApplyChange(change *Change) {
 	if change.IsCheckpoint {
 		clear(c.Buckets)
@@ -83,10 +83,11 @@ func (c *Contents) ApplyChange(change *Change) {
 			delete(c.AccessKeys, id)
 		case key.Secret != "":
 			c.AccessKeys[id] = key
-		case c.AccessKeys[id] != nil:
-		case c.undecryptedKeys == nil:
-			c.undecryptedKeys = map[string]*AccessKey{id: key}
-		default:
+		case !key.HasSameState(c.AccessKeys[id]):
+			delete(c.AccessKeys, id)
+			if c.undecryptedKeys == nil {
+				c.undecryptedKeys = map[string]*AccessKey{}
+			}
 			c.undecryptedKeys[id] = key
 		}
 	}

@@ -127,10 +127,14 @@ type Edit struct {
 }
 
 func putChange(contents catalog.Contents, deletedPrefix string, clusterVersion format.Version) []clientv3.Op {
-	operations := PutEntries(contents, clusterVersion)
+	operations := PutEntries(catalog.Contents{Buckets: contents.Buckets}, clusterVersion)
 	for id, key := range contents.AccessKeys {
+		change := PutEntries(catalog.Contents{AccessKeys: map[string]*catalog.AccessKey{id: key}}, clusterVersion)
 		if key == nil {
-			operations = append(operations, clientv3.OpDelete(control.RevocationPrefix+id))
+			operations = append(operations, change[0], clientv3.OpDelete(control.RevocationPrefix+id))
+		} else {
+			// A revocation that has overtaken the reservation stays in effect, and the next entry includes it.
+			operations = append(operations, clientv3.OpTxn([]clientv3.Cmp{HasKey(control.RevocationPrefix + id)}, nil, change))
 		}
 	}
 	if deletedPrefix != "" {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -34,18 +33,18 @@ func (d DB) ReplayCatalogLog(ctx context.Context, log *mirror.Log, revokesUndecr
 	return err
 }
 
-// UndecryptedKeysError holds the IDs of the access keys that the log has under another cluster secret, and the restored catalog lacks.
+// UndecryptedKeysError holds the IDs of the access keys that the log has under another cluster secret, and the restored catalog lacks in that state.
 type UndecryptedKeysError []string
 
 func (e UndecryptedKeysError) Error() string {
-	return fmt.Sprintf("the catalog's log has the access keys %v under another cluster secret: start a proxy that has them, or revoke them with `ecstore control resume --force`", []string(e))
+	return fmt.Sprintf("the catalog's log has the access keys %v under another cluster secret: start a proxy that has them, run `ecstore control resume` with a secret file that accepts that secret, or revoke them with `ecstore control resume --force`", []string(e))
 }
 
 // revokeUndecryptedKeys completes a replay. The revocations go through log, so that they also reach the proxies that have the secrets.
 func (d DB) revokeUndecryptedKeys(ctx context.Context, log *mirror.Log, ids []string) error {
 	slog.Warn("revoking access keys whose secrets cannot be decrypted", "access_key_ids", ids)
 	for _, id := range ids {
-		if _, err := d.Commit(ctx, nil, clientv3.OpDelete(control.AccessKeyPrefix+id), PutUnloggedRevocation(id), control.TouchCatalog()); err != nil {
+		if _, err := d.Commit(ctx, nil, RevokeKey(id), control.TouchCatalog()); err != nil {
 			return err
 		}
 	}
@@ -111,10 +110,12 @@ func (d DB) ReplayWithReplica(ctx context.Context, log *mirror.Log, replica cata
 
 // canUploadReplica reports whether replica is a later state of restored, and the two have the secrets of all its access keys.
 func canUploadReplica(log *mirror.Log, replica, restored catalog.Contents) bool {
-	if replica.LogSequence <= restored.LogSequence || slices.ContainsFunc(replica.ListUndecryptedKeys(), func(id string) bool { return restored.AccessKeys[id] == nil }) {
+	if replica.LogSequence <= restored.LogSequence {
 		return false
 	}
-	return log.CheckTerm(replica.LogSequence) == nil
+	completed := replica.Clone()
+	completed.AdoptSecrets(restored)
+	return len(completed.ListUndecryptedKeys()) == 0 && log.CheckTerm(replica.LogSequence) == nil
 }
 
 // completeRestore turns each entry of outbox into a checkpoint that follows the log. The result is thus newer than every copy with those changes.

@@ -13,7 +13,7 @@ import (
 )
 
 // A revocation takes effect before the log has it, so that neither a refusal of the log nor the changes that the
-// key's holder makes can delay it. It commutes with every other change, because no ID is used twice.
+// key's holder makes can delay it. It overrides every change of its key until the log has it, so an import flushes it first.
 
 func getUnloggedRevocations() clientv3.Op {
 	return clientv3.OpGet(control.RevocationPrefix, clientv3.WithPrefix(), clientv3.WithLimit(CatalogBatchSize))
@@ -31,21 +31,27 @@ func PutUnloggedRevocations(s *control.State) (operations []clientv3.Op) {
 	return operations
 }
 
-// CommitRevocation deletes the access key id in etcd. It can be repeated until the log has the revocation. It records
+// RevokeKey returns the operation that deletes the access key id ahead of the log.
+func RevokeKey(id string) clientv3.Op {
+	return clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(control.AccessKeyPrefix + id), PutUnloggedRevocation(id), clientv3.OpPut(control.RevokedKeyPrefix+id, "")}, nil)
+}
+
+// CommitRevocation deletes the access key id in etcd, and commits ifDeleted with that deletion. It can be repeated. It records
 // an unknown id too, because the log may still have that key.
-func (d DB) CommitRevocation(ctx context.Context, id string) error {
+func (d DB) CommitRevocation(ctx context.Context, id string, ifDeleted ...clientv3.Op) error {
 	unknownKeyError := fmt.Errorf("%w: %q", catalog.ErrNoSuchAccessKey, id)
 	if !utf8.ValidString(id) {
 		return unknownKeyError // No entry of the log, which is JSON, could include id.
 	}
+	revocation := clientv3.OpTxn([]clientv3.Cmp{HasKey(control.AccessKeyPrefix + id)}, append(ifDeleted, RevokeKey(id)), []clientv3.Op{PutUnloggedRevocation(id)})
 	response, err := d.Commit(ctx, []clientv3.Cmp{control.HasRevision(control.RestoredSequenceKey, 0)},
-		clientv3.OpDelete(control.AccessKeyPrefix+id), clientv3.OpGet(control.RevocationPrefix+id), PutUnloggedRevocation(id), control.TouchCatalog())
+		clientv3.OpGet(control.RevocationPrefix+id), revocation, clientv3.OpGet(control.RevokedKeyPrefix+id), control.TouchCatalog())
 	switch {
 	case err != nil:
 		return err
 	case !response.Succeeded:
 		return ErrReplayPending
-	case response.Responses[0].GetResponseDeleteRange().Deleted+response.Responses[1].GetResponseRange().Count == 0:
+	case response.Responses[0].GetResponseRange().Count+response.Responses[2].GetResponseRange().Count == 0:
 		return unknownKeyError
 	}
 	return nil

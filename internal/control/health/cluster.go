@@ -40,6 +40,8 @@ type Partition struct {
 	rebuildCount int64
 	// isReported means that at least one holder has reported its slot.
 	isReported bool
+	// isCutOff means that some slot is Unreachable, and that no proxy reaches enough of Writable for a write.
+	isCutOff bool
 }
 
 // Assess evaluates probes, which is in the order of m.Nodes.
@@ -107,7 +109,21 @@ func (c *Cluster) applyProxyReports(proxies []ProxyReport) {
 				c.Partitions[partition].Unreachable.Add(protocol.Slot(slot))
 			}
 		}
+		p, holders := &c.Partitions[partition], c.Map.Partitions[partition].Nodes[:]
+		reachesQuorum := func(proxy ProxyReport) bool {
+			return (p.Writable &^ proxy.findUnreachableSlots(holders)).Count() >= protocol.CommitQuorum
+		}
+		p.isCutOff = p.Unreachable != 0 && !slices.ContainsFunc(proxies, reachesQuorum)
 	}
+}
+
+func (r *ProxyReport) findUnreachableSlots(holders []protocol.NodeID) (slots protocol.SlotSet) {
+	for slot, id := range holders {
+		if slices.Contains(r.Unreachable, id) {
+			slots.Add(protocol.Slot(slot))
+		}
+	}
+	return slots
 }
 
 // applySlots counts only the slots that the map gives to n, whose server may have an older or a newer map.

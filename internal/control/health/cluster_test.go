@@ -230,3 +230,23 @@ func TestPartitionWithoutARunningServerHasUnfoundObjects(t *testing.T) {
 	_, summary := assessWithFault(m, len(m.Nodes), stopServer)
 	require.Positive(t, summary.UnfoundObjects)
 }
+
+func TestPartitionThatNoProxyReachesIsUnavailable(t *testing.T) {
+	m := buildTestMap(t, 14)
+	first, last, few := ProxyReport{Unreachable: []protocol.NodeID{1, 2, 3, 4, 5}}, ProxyReport{Unreachable: []protocol.NodeID{10, 11, 12, 13, 14}}, ProxyReport{Unreachable: []protocol.NodeID{1, 2, 3, 4}}
+	for _, test := range []struct {
+		proxies  []ProxyReport
+		expected State
+	}{
+		{nil, StateOK},
+		{[]ProxyReport{first, last}, StateUnavailable},
+		{[]ProxyReport{few, last}, StateDegraded},
+		{[]ProxyReport{first, {}}, StateDegraded},
+	} {
+		summary := Assess(m, newHealthyProbes(m), test.proxies...).Summarize()
+		require.Equal(t, test.expected, summary.GetState(), "%v", test.proxies)
+	}
+	probes := newHealthyProbes(m)
+	stopServer(&probes[13])
+	require.Equal(t, len(m.Partitions), Assess(m, probes, few).Summarize().UnavailablePartitions)
+}

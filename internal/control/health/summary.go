@@ -80,7 +80,7 @@ func (c *Cluster) Summarize() Summary {
 	for index := range c.Partitions {
 		p := &c.Partitions[index]
 		countIf(&s.DegradedPartitions, p.IsDegraded())
-		countIf(&s.UnavailablePartitions, p.IsUnavailable())
+		countIf(&s.UnavailablePartitions, p.IsUnavailable() || p.isCutOff)
 		countIf(&s.BlockedPartitions, c.HasLostTooManyDisks(protocol.PartitionID(index)))
 		s.PartitionsBySlots[p.GetAvailable().Count()]++
 		s.MissingFragments += p.countMissingFragments()

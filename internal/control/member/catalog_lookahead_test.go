@@ -40,6 +40,9 @@ func TestLookaheadPassesNoCompletedWithdrawal(t *testing.T) {
 		"revocation": func(c *testCluster, _ *client.Client) error {
 			return c.RevokeAccessKey(c.t.Context(), c.Log, c.accessKey.ID)
 		},
+		"import": func(c *testCluster, _ *client.Client) error {
+			return c.importSecret("replaced")
+		},
 		"policy": func(c *testCluster, author *client.Client) error {
 			require.NoError(c.t, author.UpdateBucket(c.t.Context(), &bucket, func(bucket *catalog.Bucket) { bucket.Policy = "" }))
 			return author.WaitForAllProxies(c.t.Context())

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/catalog"
@@ -17,7 +16,6 @@ import (
 	"ecstore/internal/control/operator"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
-	"ecstore/internal/testutil/knownissue"
 )
 
 // damagedStore has records whose markers remain, and whose contents fail with an error until they are overwritten.
@@ -290,7 +288,7 @@ func TestSmallEntryOutlastsItsFragments(t *testing.T) {
 	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 5, Last: c.backupSequence + 5})
 }
 
-func TestKnownIssueRepeatedAcceptLossOmitsTheSkippedEntries(t *testing.T) {
+func TestSkippedEntriesAreKeptUntilTheyAreReported(t *testing.T) {
 	c := startLossTest(t)
 	c.insertBucket(catalog.Bucket{Name: "lost"})
 	c.failEntries(protocol.ErrUncommitted, 1)
@@ -298,7 +296,12 @@ func TestKnownIssueRepeatedAcceptLossOmitsTheSkippedEntries(t *testing.T) {
 	// The first run is interrupted after this step, before it prints the skipped entries.
 	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 1, Last: c.backupSequence + 1})
 
-	repeated := new(operator.Loss)
-	require.NoError(t, c.acceptLoss(repeated))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, repeated.Catalog) })
+	require.NoError(t, c.acceptLoss(new(operator.Loss)))
+	skipped, err := c.ReadSkippedEntries(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []mirror.SequenceRange{{First: c.backupSequence + 1, Last: c.backupSequence + 1}}, skipped.SkippedEntries)
+	require.NoError(t, c.ForgetSkippedEntries(t.Context()))
+	skipped, err = c.ReadSkippedEntries(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, skipped)
 }

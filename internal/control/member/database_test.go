@@ -88,5 +88,36 @@ func TestRequestsAvoidAMemberWithoutALeader(t *testing.T) {
 		require.NoError(t, err)
 		_, err = operator.Etcd.Revoke(ctx, lease.ID)
 		require.NoError(t, err)
+		_, err = operator.Etcd.MemberList(ctx)
+		require.NoError(t, err)
+		_, err = operator.Etcd.AlarmList(ctx)
+		require.NoError(t, err)
 	}
+}
+
+func TestMemberWithoutALeaderIsNotReachable(t *testing.T) {
+	t.Parallel()
+	c, minority := startTestCluster(t, 3, protocol.SlotCount), startTestCluster(t, 3, protocol.SlotCount)
+	for _, member := range append(minority.members, c.members[0]) {
+		member.stop()
+	}
+	// A member of another control plane, which lacks its quorum, answers on the address of the stopped one.
+	minority.members[0].options.Address = c.members[0].options.Address
+	minority.members[0].start(t)
+	survivors, err := operator.New(control.Access{Endpoints: c.access.Endpoints[1:], TLS: c.access.TLS})
+	require.NoError(t, err)
+	defer survivors.Close()
+	waitUntil(t, "an answer without a leader", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), control.RequestTimeout)
+		defer cancel()
+		status, err := survivors.Etcd.Status(ctx, c.access.Endpoints[0])
+		return err == nil && status.Leader == 0
+	})
+	var members []operator.Member
+	waitUntil(t, "the list of members", func() bool {
+		members, err = survivors.ListMembers(t.Context())
+		return err == nil
+	})
+	require.Equal(t, c.access.Endpoints[0], members[0].Address)
+	require.False(t, members[0].Reachable)
 }

@@ -86,3 +86,23 @@ func TestCanceledAdditionReleasesItsLock(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, locks.Kvs)
 }
+
+func TestAddressOfANeededRemovedServerIsNotReused(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, protocol.SlotCount+1), t.Context()
+	removed := c.servers[0]
+	// No server reports a finished rebuild, so the partitions keep listing the removed one.
+	m, err := c.ChangeNodes(ctx, operator.NodeChanges{Remove: []string{removed.node.Name}})
+	require.NoError(t, err)
+	addition := operator.NodeChanges{Add: []placement.Node{removed.node}}
+	update := operator.NodeChanges{Update: []operator.NodeUpdate{{Name: "storage-1", Apply: func(node *placement.Node) { node.Address = removed.node.Address }}}}
+	for _, changes := range []operator.NodeChanges{addition, update} {
+		_, err = c.ChangeNodes(ctx, changes)
+		require.ErrorContains(t, err, "still runs and keeps needed fragments")
+	}
+	removed.stop()
+	_, err = operator.PlanInventory(m, m.Nodes, false)
+	require.ErrorContains(t, err, "whose fragments are still needed")
+	_, err = c.ChangeNodes(ctx, addition)
+	require.NoError(t, err)
+}

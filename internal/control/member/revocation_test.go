@@ -19,10 +19,12 @@ func TestRevocationTakesEffectWhileTheLogRefusesWrites(t *testing.T) {
 	for name, complete := range map[string]func(*testCluster){
 		"repeated command": func(c *testCluster) {
 			require.NoError(c.t, c.RevokeAccessKey(c.t.Context(), c.Log, c.accessKey.ID))
-			require.ErrorIs(c.t, c.RevokeAccessKey(c.t.Context(), c.Log, c.accessKey.ID), catalog.ErrNoSuchAccessKey)
+			require.NoError(c.t, c.RevokeAccessKey(c.t.Context(), c.Log, c.accessKey.ID))
 		},
 		"next change": func(c *testCluster) {
 			require.NoError(c.t, c.CreateAccessKey(c.t.Context(), c.Log, operator.GenerateAccessKey("later")))
+			require.NotContains(c.t, c.readContents().AccessKeys, c.accessKey.ID)
+			require.NoError(c.t, c.RevokeAccessKey(c.t.Context(), c.Log, c.accessKey.ID))
 		},
 		"idle proxy": func(c *testCluster) {
 			c.connect(c.t.TempDir(), true)
@@ -91,7 +93,7 @@ func TestRevocationOfAnUnknownKeyReachesTheLog(t *testing.T) {
 	c, ctx := startLoggingCluster(t), t.Context()
 	_, err := c.Commit(ctx, nil, clientv3.OpDelete(control.AccessKeyPrefix+c.accessKey.ID))
 	require.NoError(t, err)
-	for _, id := range []string{c.accessKey.ID, "", "\xff"} {
+	for _, id := range []string{c.accessKey.ID, c.accessKey.ID, "", "\xff"} {
 		require.ErrorIs(t, c.RevokeAccessKey(ctx, c.Log, id), catalog.ErrNoSuchAccessKey)
 	}
 	c.requireLoggedRevocation()

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -47,14 +48,15 @@ func (o *Operator) CreateAccessKey(ctx context.Context, log *mirror.Log, key cat
 }
 
 // RevokeAccessKey deletes a key, and waits for the proxies. It writes to log for an unknown key too, so that it can be repeated after a failure.
-func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id string) error {
+// It commits ifDeleted with the deletion.
+func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id string, ifDeleted ...clientv3.Op) error {
 	if err := catalogdb.CheckLogVersion(log); err != nil {
 		return err
 	}
 	if err := o.ReplayCatalogLog(ctx, log, false); err != nil {
 		return err
 	}
-	deletionError := o.CommitRevocation(ctx, id)
+	deletionError := o.CommitRevocation(ctx, id, ifDeleted...)
 	if deletionError != nil && !errors.Is(deletionError, catalog.ErrNoSuchAccessKey) {
 		return deletionError
 	}
@@ -65,11 +67,14 @@ func (o *Operator) RevokeAccessKey(ctx context.Context, log *mirror.Log, id stri
 	return errors.Join(deletionError, err)
 }
 
-// ListAccessKeys returns all keys, ordered by ID.
+// ListAccessKeys returns all keys, ordered by ID. It omits the fraction of Created, which has a meaning only in this cluster.
 func (o *Operator) ListAccessKeys(ctx context.Context) ([]*catalog.AccessKey, error) {
 	s, err := o.ReadState(ctx, clientv3.OpGet(control.AccessKeyPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return nil, err
+	}
+	for _, key := range s.Catalog.AccessKeys {
+		key.Created = key.Created.Truncate(time.Second)
 	}
 	return slices.SortedFunc(maps.Values(s.Catalog.AccessKeys), func(a, b *catalog.AccessKey) int { return cmp.Compare(a.ID, b.ID) }), nil
 }

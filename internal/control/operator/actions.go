@@ -19,8 +19,13 @@ type Action struct {
 	Subject string `json:"subject,omitempty"`
 }
 
-// RecordAction makes every running member log action. It does nothing while a member may support only version 1.
+// PutAction returns the operation that makes every running member log action. It does nothing while a member may support only version 1.
+func PutAction(action Action) clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{control.HasMinimum(control.VersionKey, uint64(format.Version2))}, []clientv3.Op{clientv3.OpPut(control.ActionKey, control.EncodeJSON(action))}, nil)
+}
+
+// RecordAction commits PutAction by itself.
 func (o *Operator) RecordAction(ctx context.Context, action Action) error {
-	_, err := o.Commit(ctx, []clientv3.Cmp{control.HasMinimum(control.VersionKey, uint64(format.Version2))}, clientv3.OpPut(control.ActionKey, control.EncodeJSON(action)))
+	_, err := o.Commit(ctx, nil, PutAction(action))
 	return err
 }

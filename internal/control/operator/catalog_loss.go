@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -85,10 +86,14 @@ func (o *Operator) skipLostEntries(ctx context.Context, store object.Store, log 
 	lacksSnapshot := log.CheckSnapshotLoss(contents.LogSequence) != nil
 	if isHeld || hasLostRecord || lacksSnapshot || len(skipped) > 0 || lacksOldRecords {
 		removeLifecycles(contents)
+		accepted := CatalogLoss{ReplayError: loss.Catalog.ReplayError, IsAccepted: true, SkippedEntries: skipped, LastSequence: contents.LogSequence}
+		if err := o.recordSkippedEntries(ctx, &accepted); err != nil {
+			return err
+		}
 		if err := log.BeginNextTerm(contents, checkLoss); err != nil {
 			return err
 		}
-		loss.Catalog.IsAccepted, loss.Catalog.SkippedEntries, loss.Catalog.LastSequence = true, skipped, contents.LogSequence
+		*loss.Catalog = accepted
 	}
 	if isHeld {
 		if _, err := o.Commit(ctx, []clientv3.Cmp{control.HasRevision(control.UploadPeriodKey, uploadPeriods.Kvs[0].ModRevision)}, clientv3.OpDelete(control.UploadPeriodKey)); err != nil {
@@ -96,6 +101,35 @@ func (o *Operator) skipLostEntries(ctx context.Context, store object.Store, log 
 		}
 	}
 	return o.ReplayCatalogLog(ctx, log, false)
+}
+
+// recordSkippedEntries adds to accepted what an interrupted command has skipped, and stores it. The log itself keeps no trace of a skipped entry.
+func (o *Operator) recordSkippedEntries(ctx context.Context, accepted *CatalogLoss) error {
+	earlier, err := o.ReadSkippedEntries(ctx)
+	if err != nil {
+		return err
+	} else if earlier != nil {
+		isListed := func(entries mirror.SequenceRange) bool { return slices.Contains(earlier.SkippedEntries, entries) }
+		accepted.SkippedEntries = append(earlier.SkippedEntries, slices.DeleteFunc(accepted.SkippedEntries, isListed)...)
+		accepted.LastSequence = min(accepted.LastSequence, earlier.LastSequence)
+	}
+	_, err = o.Commit(ctx, nil, clientv3.OpPut(control.SkippedEntriesKey, control.EncodeJSON(accepted)))
+	return err
+}
+
+// ReadSkippedEntries returns what ReplaceHiddenRecords may have skipped since ForgetSkippedEntries, in any process, or nil.
+func (o *Operator) ReadSkippedEntries(ctx context.Context) (*CatalogLoss, error) {
+	value, _, err := o.ReadValue(ctx, control.SkippedEntriesKey, nil)
+	if value == nil {
+		return nil, err
+	}
+	return control.DecodeJSON[CatalogLoss]([]byte(control.SkippedEntriesKey), value)
+}
+
+// ForgetSkippedEntries follows their report to the operator.
+func (o *Operator) ForgetSkippedEntries(ctx context.Context) error {
+	_, err := o.Commit(ctx, nil, clientv3.OpDelete(control.SkippedEntriesKey))
+	return err
 }
 
 // checkRecordLoss is a mirror.LossCheck. It fails if the record waits for a server, or if its reads are inconclusive.

@@ -182,7 +182,7 @@ func (o *Operator) describeControlPlane(ctx context.Context, status *ClusterStat
 	problemCount := len(status.Problems)
 	for _, member := range status.ControlMembers {
 		if !member.Reachable {
-			status.Problems = append(status.Problems, health.Problem{Code: "control-member-down", Message: "control member " + cmp.Or(member.Name, member.PeerAddress) + " does not answer"})
+			status.Problems = append(status.Problems, health.Problem{Code: "control-member-down", Message: "control member " + cmp.Or(member.Name, member.PeerAddress) + " does not answer, or is cut off from the others"})
 		}
 	}
 	for _, alarm := range alarms.Alarms {

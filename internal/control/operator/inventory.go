@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ecstore/internal/control/health"
 	"ecstore/internal/placement"
 )
 
@@ -38,9 +39,13 @@ func PlanInventory(m *placement.Map, inventory []placement.Node, drainsUnlisted 
 		isListed[listed.Name] = true
 		plan.addListedNode(listed, m.FindNode(listed.Name))
 	}
-	for _, node := range m.Nodes {
+	for _, node := range health.ListNodes(m) {
 		successorIndex := slices.IndexFunc(plan.Changes.Add, func(added placement.Node) bool { return added.Address == node.Address })
 		switch {
+		case successorIndex >= 0 && node.State == placement.StateRemoved && !node.SafeToDestroy:
+			// Even a server that is down may return with its disk, and a file that was not edited says nothing about that.
+			return nil, fmt.Errorf("the file lists the address %s of the removed server %q, whose fragments are still needed: remove it from the file until `ecstore node safe-to-destroy %[2]s` succeeds, "+
+				"or add its successor with `ecstore node add` if its disk is lost", node.Address, node.Name)
 		case isListed[node.Name] || node.State == placement.StateRemoved:
 		case successorIndex >= 0 && !(drainsUnlisted && node.State == placement.StateDead):
 			return nil, fmt.Errorf("node %q has the address %s of node %q, which the file lacks: a server cannot be renamed, so keep its name, or remove it first and empty its disk",

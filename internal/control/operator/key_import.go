@@ -1,8 +1,8 @@
 package operator
 
 import (
-	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"ecstore/internal/base/format"
@@ -26,6 +26,13 @@ func (o *Operator) ImportAccessKeys(ctx context.Context, log *mirror.Log, keys [
 	if err := o.ReplayCatalogLog(ctx, log, false); err != nil {
 		return nil, err
 	}
+	// The empty entry ends the reservation of an interrupted import, or is the second entry that it has not stored.
+	if _, err := o.ChangeCatalog(ctx, log, catalogdb.EmptyEdit); err != nil {
+		return nil, err
+	}
+	if err := o.FlushChanges(ctx, log); err != nil {
+		return nil, err
+	}
 	current, err := o.ReadCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -33,11 +40,8 @@ func (o *Operator) ImportAccessKeys(ctx context.Context, log *mirror.Log, keys [
 	changedIDs = []string{}
 	for _, key := range keys {
 		present := current.Catalog.AccessKeys[key.ID]
-		if present != nil {
-			key.Created = cmp.Or(key.Created, present.Created)
-		}
-		key.Created = cmp.Or(key.Created, time.Now().UTC().Truncate(time.Second))
-		if control.EncodeJSON(present) == control.EncodeJSON(key) {
+		key.Created = chooseCreationTime(&key, present)
+		if key.HasSameState(present) && key.Secret == present.Secret {
 			continue
 		}
 		if _, err := o.ChangeCatalog(ctx, log, catalogdb.Edit{Key: control.AccessKeyPrefix + key.ID, Apply: func(contents catalog.Contents) error {
@@ -48,5 +52,24 @@ func (o *Operator) ImportAccessKeys(ctx context.Context, log *mirror.Log, keys [
 		}
 		changedIDs = append(changedIDs, key.ID)
 	}
-	return changedIDs, cmp.Or(o.WaitForReplicas(ctx), o.WaitForProbes(ctx))
+	if len(changedIDs) > 0 {
+		// A proxy without a lease may ignore the last entry of the log.
+		if _, err := o.ChangeCatalog(ctx, log, catalogdb.EmptyEdit); err != nil {
+			return changedIDs, err
+		}
+	}
+	return changedIDs, o.WaitForProbes(ctx)
+}
+
+// chooseCreationTime returns the time of present, which may be nil, only for the same secret. A process that cannot decrypt
+// the log's copy of a key tells from that time whether the secret that it has is still the key's.
+func chooseCreationTime(imported, present *catalog.AccessKey) time.Time {
+	created := imported.Created.Truncate(time.Second)
+	if present != nil && present.Secret == imported.Secret && (created.IsZero() || created.Equal(present.Created.Truncate(time.Second))) {
+		return present.Created
+	}
+	if created.IsZero() {
+		created = time.Now().UTC().Truncate(time.Second)
+	}
+	return created.Add(1 + rand.N(time.Second-1))
 }

@@ -34,8 +34,9 @@ type Member struct {
 	Name        string `json:"name"`
 	Address     string `json:"address"`
 	PeerAddress string `json:"peer_address"`
-	Reachable   bool   `json:"reachable"`
-	Leader      bool   `json:"leader"`
+	// Reachable is false also for a member that answers, but is cut off from the others and so has no leader.
+	Reachable bool `json:"reachable"`
+	Leader    bool `json:"leader"`
 }
 
 // ListMembers returns the members, ordered by peer address, and asks each for its status.
@@ -56,7 +57,7 @@ func (o *Operator) ListMembers(ctx context.Context) ([]Member, error) {
 				ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
 				defer cancel()
 				if status, err := o.Etcd.Status(ctx, member.Address); err == nil {
-					member.Reachable, member.Leader = true, status.Leader == source.ID
+					member.Reachable, member.Leader = status.Leader != 0, status.Leader == source.ID
 				}
 			}
 			members[index] = member

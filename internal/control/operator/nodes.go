@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ecstore/internal/base/format"
 	"ecstore/internal/control"
 	"ecstore/internal/control/health"
@@ -56,7 +58,13 @@ func (o *Operator) ChangeNodes(ctx context.Context, changes NodeChanges) (*place
 
 // changeNodeList applies change, which adds addedNodes, on a majority of the storage servers.
 func (o *Operator) changeNodeList(ctx context.Context, addedNodes []placement.Node, change func(*placement.Map) error) (*placement.Map, error) {
-	preview := func(m *placement.Map) error { return cmp.Or(o.checkMembershipIsResumed(ctx), change(m)) }
+	preview := func(m *placement.Map) error {
+		before := m.Clone()
+		if err := cmp.Or(o.checkMembershipIsResumed(ctx), change(m)); err != nil {
+			return err
+		}
+		return o.checkReusedAddresses(ctx, before, m)
+	}
 	return o.ChangeMembership(ctx, preview, func(c *MembershipChange) (*placement.Map, error) {
 		if len(addedNodes) == 0 {
 			return o.UpdateNodes(ctx, change)
@@ -72,6 +80,33 @@ func (o *Operator) changeNodeList(ctx context.Context, addedNodes []placement.No
 			return change(m)
 		})
 	})
+}
+
+// checkReusedAddresses fails if changed gives a node the address of a removed server that still runs, and that a partition still
+// lists. That server would stop serving its fragments. One that does not answer may have lost its disk, and must not block its successor.
+func (o *Operator) checkReusedAddresses(ctx context.Context, before, changed *placement.Map) error {
+	isNewAddress := map[string]bool{}
+	for _, node := range changed.Nodes {
+		if previous := before.GetNode(node.ID); node.State != placement.StateRemoved && (previous == nil || previous.Address != node.Address) {
+			isNewAddress[node.Address] = true
+		}
+	}
+	var probes errgroup.Group
+	for _, removed := range health.ListNodes(changed) {
+		if removed.State != placement.StateRemoved || removed.SafeToDestroy || !isNewAddress[removed.Address] {
+			continue
+		}
+		probes.Go(func() error {
+			prober := NewOperatorProber(o.credentials)
+			defer prober.Close()
+			if _, err := fetchReport(ctx, prober.GetClient(changed.ClusterID), changed, &removed.Node); err != nil {
+				return ctx.Err()
+			}
+			return fmt.Errorf("address %s is that of the removed server %q, which still runs and keeps needed fragments: wait until `ecstore node safe-to-destroy %[2]s` succeeds, or stop it if its disk is lost",
+				removed.Address, removed.Name)
+		})
+	}
+	return probes.Wait()
 }
 
 func (c NodeChanges) ApplyToMap(m *placement.Map) error {

@@ -110,10 +110,10 @@ func (l *Log) StoreChange(sequence int64, change catalog.Change) error {
 // GetStoredCount returns the number of successful calls of StoreChange.
 func (l *Log) GetStoredCount() int64 { return l.storedCount.Load() }
 
-// IsSameChange ignores the secrets of access keys, whose encryption is randomized. A key's ID is random too.
+// IsSameChange ignores the secrets of access keys, whose encryption is randomized.
 func IsSameChange(a, b catalog.Change) bool {
 	return a.IsCheckpoint == b.IsCheckpoint && a.LogSequence == b.LogSequence &&
-		maps.EqualFunc(a.AccessKeys, b.AccessKeys, func(a, b *catalog.AccessKey) bool { return (a == nil) == (b == nil) }) &&
+		maps.EqualFunc(a.AccessKeys, b.AccessKeys, func(a, b *catalog.AccessKey) bool { return a == b || a != nil && a.HasSameState(b) }) &&
 		maps.EqualFunc(a.Buckets, b.Buckets, func(a, b *catalog.Bucket) bool {
 			if a == nil || b == nil {
 				return a == b
