@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +32,7 @@ func TestFeeds(t *testing.T) {
 	for name, run := range map[string]func(*harness){
 		"types": testEventTypes, "expiry": testExpiry, "lifetime": testLifetimeOfAFeed, "scopes": testScopes, "revocation": testRevocationEndsAStream,
 		"refusals": testRefusals, "gaps": testNotifyAfterLostEvents, "watch": testWatchWithMC, "mirror": testMirrorWithMC, "purge": testPurgeOfVarnish,
-		"purge-race": testPurgeDuringAFetch,
+		"purge-race": testPurgeDuringAFetch, "owners": testCursorOwners, "import": testImportEndsTheStreamsThatItForbids,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,6 +234,51 @@ func testRevocationEndsAStream(h *harness) {
 	h.putObject("after", "tile")
 	for key := readWatchedKey(h.t, stream); key != ""; key = readWatchedKey(h.t, stream) {
 		require.Equal(h.t, "before", key)
+	}
+}
+
+func testCursorOwners(h *harness) {
+	ctx, first := h.t.Context(), h.createKey("--bucket", h.bucket)
+	require.NoError(h.t, h.feed.Enable(ctx, 0))
+	require.NoError(h.t, h.feed.StoreCursor(ctx, "replica", feedapi.CursorOldest))
+	for range 2 {
+		require.NoError(h.t, h.openFeed("", first).StoreCursor(ctx, "hook", feedapi.CursorOldest))
+	}
+	var other *feedclient.Client
+	for _, flag := range []string{"--bucket=" + h.bucket, "--no-delete", "--no-delete-versions"} {
+		other = h.openFeed("", h.createKey(flag))
+		for _, name := range []string{"replica", "hook"} {
+			h.requireCode(s3err.AccessDenied, other.StoreCursor(ctx, name, feedapi.CursorNow))
+			h.requireCode(s3err.AccessDenied, other.DeleteCursor(ctx, name))
+		}
+	}
+	_, err := h.TryCommand("key", "revoke", first.AccessKeyID)
+	require.NoError(h.t, err)
+	require.NoError(h.t, other.StoreCursor(ctx, "hook", feedapi.CursorNow))
+	require.NoError(h.t, h.feed.DeleteCursor(ctx, "hook"))
+}
+
+// importKey gives the key of credentials a secret and a scope.
+func (h *harness) importKey(credentials aws.Credentials, secret, scope string) {
+	path := filepath.Join(h.t.TempDir(), "keys.json")
+	require.NoError(h.t, os.WriteFile(path, fmt.Appendf(nil, `[{"id": %q, "secret": %q, "buckets": [%q]}]`, credentials.AccessKeyID, secret, scope), 0o600))
+	_, err := h.TryCommand("key", "import", path)
+	require.NoError(h.t, err)
+}
+
+func testImportEndsTheStreamsThatItForbids(h *harness) {
+	credentials := h.createKey()
+	require.NoError(h.t, h.feed.Enable(h.t.Context(), 0))
+	whole := bufio.NewScanner(h.sendRequest(credentials, http.MethodGet, watchQuery, "").Body)
+	public := bufio.NewScanner(h.sendRequest(credentials, http.MethodGet, watchQuery+"&prefix=public/", "").Body)
+	h.importKey(credentials, credentials.SecretAccessKey, h.bucket+"/public/")
+	h.putObject("public/a", "tile")
+	require.Empty(h.t, readWatchedKey(h.t, whole))
+	require.Equal(h.t, "public/a", readWatchedKey(h.t, public))
+	h.importKey(credentials, "another-secret", h.bucket+"/public/")
+	h.putObject("public/b", "tile")
+	for key := readWatchedKey(h.t, public); key != ""; key = readWatchedKey(h.t, public) {
+		require.Equal(h.t, "public/a", key)
 	}
 }
 

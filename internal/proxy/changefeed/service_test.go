@@ -245,7 +245,7 @@ func TestOnlyEndedFeedsAreCollected(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p, outdated := f.startProxy("a"), f.startProxy("b")
 		f.proxies = f.proxies[:1]
-		require.NoError(t, p.StoreCursor("backup", "", f.enableFeed(p, "tiles", "F"), nil, nil))
+		require.NoError(t, p.StoreCursor("backup", "", "", f.enableFeed(p, "tiles", "F"), nil, nil))
 		cursor := f.enableFeed(p, "layers", "G")
 		f.putObjects("tiles", generateKeys("t")...)
 		f.putObjects("layers", "l")
@@ -268,10 +268,10 @@ func TestStoredCursorsAreBoundedAndExportTheirLag(t *testing.T) {
 		p := f.startProxy("a")
 		cursor := f.enableFeed(p, "tiles", "F")
 		for index := range feedapi.MaxStoredCursors {
-			require.NoError(t, p.StoreCursor("backup", fmt.Sprint(index, "/"), cursor, nil, nil))
+			require.NoError(t, p.StoreCursor("backup", fmt.Sprint(index, "/"), "", cursor, nil, nil))
 		}
-		require.ErrorContains(t, p.StoreCursor("other", "", cursor, nil, nil), "limit of 100")
-		require.NoError(t, p.StoreCursor("backup", "7/", cursor, nil, nil))
+		require.ErrorContains(t, p.StoreCursor("other", "", "", cursor, nil, nil), "limit of 100")
+		require.NoError(t, p.StoreCursor("backup", "7/", "", cursor, nil, nil))
 		stored, err := p.LoadCursor("F", "backup", "7/")
 		require.NoError(t, err)
 		require.Equal(t, feedapi.StoredCursor{Name: "backup", Prefix: "7/", Cursor: cursor.String(), Watermark: cursor.GetWatermark(), StoredTime: time.Now().UTC()}, stored)
@@ -385,7 +385,7 @@ func TestCursorWithoutAWatermarkExportsItsLag(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p := f.startProxy("a")
 		f.enableFeed(p, "tiles", "F")
-		require.NoError(t, p.StoreCursor("hook", "", f.openCursor(p, "F", feedapi.CursorOldest), nil, nil))
+		require.NoError(t, p.StoreCursor("hook", "", "", f.openCursor(p, "F", feedapi.CursorOldest), nil, nil))
 		time.Sleep(5 * time.Minute)
 		require.InDelta(t, 300, f.readMetric(p, "consumer_lag_seconds"), consumerInterval.Seconds())
 	})

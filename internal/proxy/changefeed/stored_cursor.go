@@ -12,7 +12,7 @@ import (
 )
 
 // A stored cursor is an object with the cursor as its attributes, which a listing returns, and the state as its bytes. Its key has the prefix of
-// the consumer, so an access key can reach only the cursors within its scope.
+// the consumer, so an access key can reach only the cursors within its scope. Its tags are its owner, which is the ID of the access key that has stored it last.
 
 func formatCursorKey(feedID, name, prefix string) string {
 	return object.FormatFeedCursorKey(feedID, name+"/"+prefix)
@@ -44,8 +44,17 @@ func (s *Service) LoadCursor(feedID, name, prefix string) (feedapi.StoredCursor,
 	return stored, nil
 }
 
+// ReadCursorOwner returns "" if the cursor does not exist, or if an earlier release has stored it.
+func (s *Service) ReadCursorOwner(feedID, name, prefix string) (string, error) {
+	stored, err := s.Store.Get(object.GetRequest{Key: formatCursorKey(feedID, name, prefix), MetadataOnly: true})
+	if errors.Is(err, object.ErrNotFound) {
+		return "", nil
+	}
+	return stored.Tags, err
+}
+
 // StoreCursor replaces the cursor with name and prefix. Concurrent creations can exceed feedapi.MaxStoredCursors.
-func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, state []byte, client object.Client) error {
+func (s *Service) StoreCursor(name, prefix, owner string, cursor *Cursor, state []byte, client object.Client) error {
 	key := formatCursorKey(cursor.feedID, name, prefix)
 	_, err := s.Store.Get(object.GetRequest{Key: key, MetadataOnly: true})
 	if errors.Is(err, object.ErrNotFound) {
@@ -55,7 +64,7 @@ func (s *Service) StoreCursor(name, prefix string, cursor *Cursor, state []byte,
 		return err
 	}
 	_, err = s.Store.Put(object.PutRequest{
-		Key: key, Client: client, Body: bytes.NewReader(state), Size: int64(len(state)), DateHeaders: formatStoredTime,
+		Key: key, Client: client, Body: bytes.NewReader(state), Size: int64(len(state)), Tags: owner, DateHeaders: formatStoredTime,
 		Finish: func(uint64) (string, error) { return cursor.String(), nil },
 	})
 	return err

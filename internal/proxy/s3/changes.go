@@ -13,7 +13,6 @@ import (
 
 	"ecstore/internal/base/format"
 	"ecstore/internal/proxy/changefeed"
-	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/notification"
@@ -78,9 +77,10 @@ func (s *Server) readEventPage(r *request, cursor *changefeed.Cursor, separator 
 	return page, cmp.Or(err, encodeError, output.Flush())
 }
 
-// recheckFeed fails once the access key is invalid, or the feed is no longer the bucket's. Otherwise it renews r.bucket.
+// recheckFeed fails once the access key no longer allows r, or the feed is no longer the bucket's. Otherwise it renews r.accessKey and r.bucket.
 func (s *Server) recheckFeed(r *request) error {
-	if err := r.recheckAccessKey(context.Background()); err != nil {
+	accessKey, err := r.reloadAccessKey(context.Background())
+	if err != nil {
 		return err
 	}
 	current, err := s.getBucket(r.bucketName)
@@ -90,8 +90,8 @@ func (s *Server) recheckFeed(r *request) error {
 	if current.Feed.ID != r.bucket.Feed.ID {
 		return s3err.NoSuchChangeFeed.Errorf("the change feed of bucket %q was disabled during the request", r.bucketName)
 	}
-	r.bucket = current
-	return nil
+	r.accessKey, r.bucket = accessKey, current
+	return s.authorizeRequest(r)
 }
 
 // getChanges answers with a feedapi.Page, as soon as that has an event or the wait has ended.
@@ -232,19 +232,4 @@ func (r *request) parseWatchFilter() (*notification.Filter, error) {
 	slices.Sort(filter.Types)
 	filter.Types = slices.Compact(filter.Types)
 	return filter, nil
-}
-
-// chunkWriter continues a response that has begun with SendChunk.
-type chunkWriter struct{ *request }
-
-// Write implements io.Writer. Its chunks are small, because each is copied and the client may read slowly.
-func (w chunkWriter) Write(data []byte) (int, error) {
-	const maxChunkLength = 32 << 10
-	for chunk := range slices.Chunk(data, maxChunkLength) {
-		w.SendChunk(http.StatusOK, chunk)
-		if !w.IsSendingChunks() {
-			return 0, httpserver.ErrClientWrite
-		}
-	}
-	return len(data), nil
 }

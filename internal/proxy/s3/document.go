@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/minio/crc64nvme"
 
 	"ecstore/internal/base/admission"
 	"ecstore/internal/base/buffer"
 	"ecstore/internal/object"
+	"ecstore/internal/proxy/s3/httpserver"
 	"ecstore/internal/proxy/transfer"
 	"ecstore/internal/s3api/s3err"
 )
@@ -146,4 +148,19 @@ func (r *request) sendBody(status int, contentTypeLine string, encode func(body 
 		return nil
 	}
 	return body.CopyTo(r.Stream(status, body.GetLength()))
+}
+
+// chunkWriter continues a response that has begun with SendChunk.
+type chunkWriter struct{ *request }
+
+// Write implements io.Writer. Its chunks are small, because each is copied and the client may read slowly.
+func (w chunkWriter) Write(data []byte) (int, error) {
+	const maxChunkLength = 32 << 10
+	for chunk := range slices.Chunk(data, maxChunkLength) {
+		w.SendChunk(http.StatusOK, chunk)
+		if !w.IsSendingChunks() {
+			return 0, httpserver.ErrClientWrite
+		}
+	}
+	return len(data), nil
 }

@@ -190,6 +190,22 @@ func (s *Server) getCursor(r *request) error {
 	return r.sendJSON(stored)
 }
 
+// checkCursorOwner keeps a restricted key from changing the cursor of another valid key, whose consumer would skip events unnoticed.
+func (s *Server) checkCursorOwner(r *request, name, prefix string) error {
+	if r.accessKey.HasSamePermissions(new(catalog.AccessKey)) {
+		return nil
+	}
+	ownerID, err := s.config.Feeds.ReadCursorOwner(r.bucket.Feed.ID, name, prefix)
+	if err != nil || ownerID == "" || ownerID == r.accessKey.ID {
+		return err
+	}
+	owner, err := s.config.Catalog.GetAccessKey(context.Background(), ownerID)
+	if errors.Is(err, catalog.ErrNoSuchAccessKey) || err == nil && owner.IsExpired(r.now) {
+		return nil
+	}
+	return cmp.Or(convertCatalogError(err), error(s3err.AccessDenied.Errorf("another access key has stored the cursor %q; use another name, revoke that key, or delete the cursor with an unrestricted key", name)))
+}
+
 func (s *Server) putCursor(r *request) error {
 	name, prefix, err := s.parseCursorTarget(r)
 	var stored feedapi.StoredCursor
@@ -198,7 +214,10 @@ func (s *Server) putCursor(r *request) error {
 	}
 	cursor, err := s.config.Feeds.OpenCursor(r.bucket.Feed.ID, stored.Cursor)
 	if err == nil {
-		err = s.config.Feeds.StoreCursor(name, prefix, cursor, stored.State, r)
+		err = s.checkCursorOwner(r, name, prefix)
+	}
+	if err == nil {
+		err = s.config.Feeds.StoreCursor(name, prefix, r.accessKey.ID, cursor, stored.State, r)
 	}
 	if err != nil {
 		return err
@@ -208,6 +227,9 @@ func (s *Server) putCursor(r *request) error {
 
 func (s *Server) deleteCursor(r *request) error {
 	name, prefix, err := s.parseCursorTarget(r)
+	if err == nil {
+		err = s.checkCursorOwner(r, name, prefix)
+	}
 	if err == nil {
 		err = s.config.Feeds.DeleteCursor(r.bucket.Feed.ID, name, prefix, r)
 	}
