@@ -9,8 +9,11 @@
 **Fix.** The removal of a policy or a public ACL is exempt. Neither can be set again meanwhile, so that adds at most two entries per bucket.
 `accept-loss` ignores the lack of space if the log has no gap.
 
-**Still open.** A record with fragments above 1 KiB is refused until there is space. That is the checkpoint which replaces a lost entry, and the entry of a bucket with large settings.
+**Second fix.** The entry of a bucket with 48 KB of CORS rules was still refused, in 10 of 10 attempts, because each entry held the whole bucket. From version 5, the entry of a change that only removes
+the policy or the public ACL names just that removal. Splitting every bucket into one record for each setting would have changed all entries for this one case.
+
+**Still open.** A record with fragments above 1 KiB is refused until there is space. That is the checkpoint which replaces a lost entry.
 The partitions become writable before that step, so the operator can delete objects and repeat the command. [A larger share of the reserve](bucket-changes-exhaust-the-reserve.md) for such records made tag updates fail, and no fixed reserve holds a catalog of any size.
 DeleteBucket stays refused too, because each canceled attempt would add entries.
 
-**Tests.** `TestBucketChangesStopWhileTheSnapshotLacksSpace`, `TestAcceptedLossNeedsNoSpaceForALogWithoutGaps`, and the expected failure `TestKnownIssueFullServersRefuseTheRepairOfTheLog`.
+**Tests.** `TestEntryThatMakesALargeBucketPrivateIsSmall`, `TestBucketChangesStopWhileTheSnapshotLacksSpace`, `TestAcceptedLossNeedsNoSpaceForALogWithoutGaps`, and the expected failure `TestKnownIssueFullServersRefuseTheRepairOfTheLog`.

@@ -21,6 +21,16 @@ type Change struct {
 	Contents
 	// IsCheckpoint means that Contents is the whole catalog.
 	IsCheckpoint bool `json:"is_checkpoint,omitempty"`
+	// AccessRemoval, unless it is zero, describes the only bucket of the change, which the log then omits.
+	AccessRemoval AccessRemoval `json:"access_removal,omitzero"`
+}
+
+// GetLoggedBuckets returns the buckets that the entry of c contains.
+func (c *Change) GetLoggedBuckets() map[string]*Bucket {
+	if c.AccessRemoval != (AccessRemoval{}) {
+		return nil
+	}
+	return c.Buckets
 }
 
 // NewContents returns an empty catalog.
@@ -75,6 +85,9 @@ func (c *Contents) ApplyChange(change *Change) {
 		} else {
 			c.Buckets[name] = bucket
 		}
+	}
+	if bucket := c.Buckets[change.AccessRemoval.BucketName]; bucket != nil {
+		c.Buckets[bucket.Name] = change.AccessRemoval.applyTo(*bucket)
 	}
 	for id, key := range change.AccessKeys {
 		delete(c.undecryptedKeys, id)

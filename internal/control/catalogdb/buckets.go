@@ -61,19 +61,24 @@ func (d DB) IsPrefixUnused(ctx context.Context, keyPrefix string, condition clie
 // RestrictToWithdrawal returns an edit that fails with refusal unless it removes the policy or the public ACL of a bucket.
 // Neither can be set again meanwhile, so these edits add at most two entries per bucket to the log.
 func (e Edit) RestrictToWithdrawal(refusal error) Edit {
-	apply, name := e.Apply, strings.TrimPrefix(e.Key, control.BucketPrefix)
+	apply := e.Apply
 	e.Apply = func(contents catalog.Contents) error {
-		var previous catalog.Bucket
-		if bucket := contents.Buckets[name]; bucket != nil {
-			previous = *bucket
-		}
+		previous := e.copyBucket(contents)
 		if err := apply(contents); err != nil {
 			return err
 		}
-		if next := contents.Buckets[name]; next != nil && (previous.Policy != "" && next.Policy == "" || previous.PublicRead && !next.PublicRead) {
+		if next := contents.Buckets[previous.Name]; next != nil && (previous.Policy != "" && next.Policy == "" || previous.PublicRead && !next.PublicRead) {
 			return nil
 		}
 		return refusal
 	}
 	return e
+}
+
+// copyBucket returns the zero Bucket unless e changes one that contents has. Apply may overwrite the original.
+func (e Edit) copyBucket(contents catalog.Contents) catalog.Bucket {
+	if bucket := contents.Buckets[strings.TrimPrefix(e.Key, control.BucketPrefix)]; bucket != nil {
+		return *bucket
+	}
+	return catalog.Bucket{}
 }

@@ -173,8 +173,12 @@ func (d DB) ChangeCatalog(ctx context.Context, log *mirror.Log, edit Edit) (int6
 		conditions := append(isEntryUnchanged(edit.Key, s), control.HasRevision(control.RestoredSequenceKey, 0),
 			control.HasRevision(control.CatalogRevisionKey, s.CatalogRevision), HasKey(control.LogSequenceKey), control.HasRevision(control.OutboxPrefix, 0).WithPrefix())
 		change := catalog.Change{Contents: catalog.Contents{Buckets: s.Catalog.Buckets, AccessKeys: s.Catalog.AccessKeys, LogSequence: s.Catalog.LogSequence + 1}}
+		previous := edit.copyBucket(change.Contents)
 		if err := edit.Apply(change.Contents); err != nil {
 			return 0, err
+		}
+		if log.GetClusterVersion() >= format.Version5 {
+			change.AccessRemoval = catalog.FindAccessRemoval(previous, change.Buckets[previous.Name])
 		}
 		// The check follows the read, so a change that begins after the client has left makes this commit fail, or follows it.
 		if err := catalog.CheckClient(ctx); err != nil {

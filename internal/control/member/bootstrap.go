@@ -57,8 +57,10 @@ type ballot struct {
 type tokenElection struct {
 	config  *embed.Config
 	members types.URLsMap
-	client  http.Client
-	ballot  atomic.Pointer[ballot]
+	// hasWAL means that etcd will ignore the result.
+	hasWAL bool
+	client http.Client
+	ballot atomic.Pointer[ballot]
 	// tokens has every token seen, by the etcd cluster ID that it yields.
 	tokens map[string]string
 }
@@ -82,11 +84,13 @@ func removeEmptyWAL(etcdDirectory string) error {
 
 // chooseInitialCluster sets the token or the cluster state of config, if its directory is empty. It waits
 // for a majority of members with empty directories, or for a running cluster that lacks only this member's start.
+// A member that has never been ready takes part even with a WAL, because an empty one may need its votes to learn the token.
 func chooseInitialCluster(ctx context.Context, config *embed.Config) (err error) {
-	if wal.Exist(datadir.ToWALDir(config.Dir)) {
+	hasWAL := wal.Exist(datadir.ToWALDir(config.Dir))
+	if hasWAL && !(config.IsNewCluster() && hasBallot(config.Dir)) {
 		return nil
 	}
-	e := &tokenElection{config: config, tokens: map[string]string{}}
+	e := &tokenElection{config: config, hasWAL: hasWAL, tokens: map[string]string{}}
 	if e.members, err = types.NewURLsMap(config.InitialCluster); err != nil {
 		return err
 	}
@@ -247,7 +251,9 @@ func (e *tokenElection) readMembership(ctx context.Context, peerURL string) (clu
 // adoptRunningCluster decides for the cluster of the member at peerURL, if that has started etcd.
 func (e *tokenElection) adoptRunningCluster(ctx context.Context, peerURL string) (isDecided bool, _ error) {
 	clusterID, isListed, err := e.readMembership(ctx, peerURL)
-	if err != nil || !isListed {
+	if e.hasWAL {
+		return isListed, nil
+	} else if err != nil || !isListed {
 		return false, err
 	}
 	if token, found := e.tokens[clusterID]; found {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -161,5 +162,28 @@ func TestThreeMembersStartWithEmptyWALs(t *testing.T) {
 		require.NotEqualValues(t, 1, member.server.etcd.Server.Cluster().ID())
 		waitUntil(t, "the removal of the ballot", func() bool { return !hasBallot(member.getEtcdDirectory()) })
 	}
+	c.waitForQuorum()
+}
+
+func TestMemberThatHasNeverBeenReadyFormsAQuorumWithAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, 14)
+	for _, member := range c.members {
+		member.stop()
+		member.options.Directory = t.TempDir()
+	}
+	// The first member has elected a token with the third, which stays down, and has begun an election of raft.
+	config, err := newEtcdConfig(c.members[0].options)
+	require.NoError(t, err)
+	config.InitialClusterToken, config.LogLevel = "token", "fatal"
+	etcd, err := embed.StartEtcd(config)
+	require.NoError(t, err)
+	waitUntil(t, "the first write of raft", func() bool { return etcd.Server.Term() > 0 })
+	etcd.Server.HardStop()
+	etcd.Close()
+	elected := control.EncodeJSON(ballot{Proposal: "token", Steps: []string{"token", "token"}})
+	require.NoError(t, os.WriteFile(filepath.Join(config.Dir, ballotFileName), []byte(elected), 0o600))
+	c.members = c.members[:2]
+	c.startMembers()
 	c.waitForQuorum()
 }

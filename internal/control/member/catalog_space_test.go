@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -37,6 +38,35 @@ func TestBucketChangesStopWhileTheSnapshotLacksSpace(t *testing.T) {
 	require.NoError(t, c.RevokeAccessKey(ctx, c.Log, c.accessKey.ID))
 	hasSpace.Store(true)
 	require.NoError(t, proxy.CreateBucket(ctx, catalog.Bucket{Name: "last"}))
+}
+
+func TestEntryThatMakesALargeBucketPrivateIsSmall(t *testing.T) {
+	c, ctx := startLoggingCluster(t), t.Context()
+	proxy, large := c.connect(t.TempDir(), true), strings.Repeat("x", 20<<10)
+	bucket := catalog.Bucket{Name: "tiles", Policy: large, CORS: large, PublicRead: true}
+	require.NoError(t, proxy.CreateBucket(ctx, bucket))
+	backup := c.takeBackup()
+	for _, test := range []struct {
+		update  func(*catalog.Bucket)
+		isSmall bool
+	}{
+		{func(b *catalog.Bucket) { b.PublicRead, b.ConfigurationVersion = false, 1 }, true},
+		{func(b *catalog.Bucket) { b.Policy, b.Tags = "", "a=b" }, false},
+		{func(b *catalog.Bucket) { b.Policy = large }, false},
+		{func(b *catalog.Bucket) { b.Policy, b.ConfigurationVersion = "", 2 }, true},
+	} {
+		sequence := c.readContents().LogSequence + 1
+		require.NoError(t, proxy.UpdateBucket(ctx, &bucket, test.update))
+		entry, _, err := object.ReadContent(c.Store, object.FormatLogKey(sequence))
+		require.NoError(t, err)
+		require.Equal(t, test.isSmall, len(entry) < 512)
+		c.requireLogMatchesCatalog()
+	}
+	expected := c.readContents()
+	require.NoError(t, proxy.Close())
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(ctx, c.Log, false))
+	require.Equal(t, expected, c.readContents())
 }
 
 func (c *testCluster) refuseSnapshots() {

@@ -30,7 +30,11 @@ func (w discardingWriter) Write(data []byte) (int, error) {
 
 // startRelay returns an address that leads to target until isHung is set, and then keeps its connections open.
 func (c *testCluster) startRelay(target string, isHung *atomic.Bool) string {
-	listener, err := net.Listen("tcp", c.allocateAddress())
+	return c.startRelayAt(c.allocateAddress(), target, isHung)
+}
+
+func (c *testCluster) startRelayAt(address, target string, isHung *atomic.Bool) string {
+	listener, err := net.Listen("tcp", address)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { listener.Close() })
 	go func() {
@@ -98,12 +102,11 @@ func TestRequestsAvoidAMemberWithoutALeader(t *testing.T) {
 func TestMemberWithoutALeaderIsNotReachable(t *testing.T) {
 	t.Parallel()
 	c, minority := startTestCluster(t, 3, protocol.SlotCount), startTestCluster(t, 3, protocol.SlotCount)
-	for _, member := range append(minority.members, c.members[0]) {
+	for _, member := range append(minority.members[1:], c.members[0]) {
 		member.stop()
 	}
 	// A member of another control plane, which lacks its quorum, answers on the address of the stopped one.
-	minority.members[0].options.Address = c.members[0].options.Address
-	minority.members[0].start(t)
+	c.startRelayAt(c.access.Endpoints[0], minority.access.Endpoints[0], new(atomic.Bool))
 	survivors, err := operator.New(control.Access{Endpoints: c.access.Endpoints[1:], TLS: c.access.TLS})
 	require.NoError(t, err)
 	defer survivors.Close()

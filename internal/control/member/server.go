@@ -110,7 +110,7 @@ func StartServer(ctx context.Context, options Options) (*Server, error) {
 	etcd.Server.GoAttach(func() {
 		select {
 		case <-etcd.Server.ReadyNotify():
-			_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // It is not read once raft has written to the WAL.
+			_ = os.Remove(filepath.Join(config.Dir, ballotFileName)) // The other members can now join without it.
 		case <-etcd.Server.StoppingNotify():
 		}
 	})

@@ -112,9 +112,9 @@ func (l *Log) GetStoredCount() int64 { return l.storedCount.Load() }
 
 // IsSameChange ignores the secrets of access keys, whose encryption is randomized.
 func IsSameChange(a, b catalog.Change) bool {
-	return a.IsCheckpoint == b.IsCheckpoint && a.LogSequence == b.LogSequence &&
+	return a.IsCheckpoint == b.IsCheckpoint && a.LogSequence == b.LogSequence && a.AccessRemoval == b.AccessRemoval &&
 		maps.EqualFunc(a.AccessKeys, b.AccessKeys, func(a, b *catalog.AccessKey) bool { return a == b || a != nil && a.HasSameState(b) }) &&
-		maps.EqualFunc(a.Buckets, b.Buckets, func(a, b *catalog.Bucket) bool {
+		maps.EqualFunc(a.GetLoggedBuckets(), b.GetLoggedBuckets(), func(a, b *catalog.Bucket) bool {
 			if a == nil || b == nil {
 				return a == b
 			}
@@ -138,7 +138,7 @@ func (l *Log) writeChange(sequence int64, change catalog.Change, condition *obje
 }
 
 func (l *Log) encodeChange(change catalog.Change) ([]byte, error) {
-	change.Contents = change.Clone()
+	change.Buckets, change.AccessKeys = change.GetLoggedBuckets(), maps.Clone(change.AccessKeys)
 	for id, key := range change.AccessKeys {
 		if key != nil {
 			encrypted := *key
