@@ -22,14 +22,15 @@ func TestFailedCommandsAreInTheAuditTrailAtEveryLogLevel(t *testing.T) {
 	var key catalog.AccessKey
 	require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("key", "create", "--json")), &key))
 	cluster.Kill("storage-0", "storage-1", "storage-2", "storage-3", "storage-4")
-	for _, arguments := range [][]string{{"node", "ok-to-stop", "storage-5"}, {"key", "revoke", key.ID}} {
+	for _, arguments := range [][]string{{"node", "ok-to-stop", "storage-5"}, {"key", "revoke", key.Secret}, {"key", "revoke", key.ID}, {"key", "create"}} {
 		_, err := cluster.TryCommand(arguments...)
 		require.Error(t, err, arguments)
 	}
 	var log []byte
-	cluster.WaitUntil("the lines of the revocation", func() bool {
+	cluster.WaitUntil("the lines of the failed commands", func() bool {
 		log, _ = os.ReadFile(cluster.GetProcess("control-0").GetLogPath())
-		return regexp.MustCompile(`(?s)key revoke ` + key.ID + `" subject="".*key revoke ` + key.ID + `" subject=failed`).Match(log)
+		return regexp.MustCompile(`(?s)key revoke ` + key.ID + `" subject="".*key create" subject=failed`).Match(log)
 	})
 	require.NotContains(t, string(log), "ok-to-stop")
+	require.NotContains(t, string(log), key.Secret)
 }

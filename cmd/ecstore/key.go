@@ -138,7 +138,9 @@ func newKeyListCommand() *cobra.Command {
 
 func newKeyRevokeCommand() *cobra.Command {
 	command := newOperatorCommand("revoke ID", "Delete an access key", cobra.ExactArgs(1), func(ctx context.Context, s *operatorSession, arguments []string) error {
-		// The deletion takes effect long before the command ends, so its own transaction records it.
+		// The deletion takes effect long before the command ends, so its own transaction records it. Nothing else
+		// may, because an argument that is no ID may be a secret.
+		s.ReportChange = nil
 		action := operator.PutAction(s.describeAction())
 		if err := s.useCatalogLog(ctx, func(log *mirror.Log) error { return s.RevokeAccessKey(ctx, log, arguments[0], action) }); err != nil {
 			return err

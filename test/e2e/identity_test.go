@@ -229,6 +229,11 @@ func TestReplacedServerTakesItsNewID(t *testing.T) {
 	h.startProcess(wiped)
 	h.waitForLog(wiped, "waiting for `ecstore node add`")
 	for _, name := range []string{wiped, intact} {
+		// The address of a removed server that runs is refused while its fragments are needed.
+		h.WaitUntil("the address of "+name+" is free", func() bool {
+			_, err := h.TryCommand("node", "safe-to-destroy", name)
+			return name == wiped || err == nil
+		})
 		node := h.clusterMap.FindNode(name)
 		h.RunCommand("node", "add", name, "--address", node.Address, "--admin-address", node.AdminAddress, "--rack", node.Rack, "--host", name)
 	}
