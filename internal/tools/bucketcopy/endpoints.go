@@ -14,7 +14,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-// endpointPause is how long an endpoint is avoided after a request has got no response from it.
+// endpointPause precedes each probe of an endpoint from which a request has got no response. It is also the timeout of the probe.
 const endpointPause = 5 * time.Second
 
 // buildSigningProperties selects the variant of Signature Version 4 that S3 uses, which encodes the path only once.
@@ -36,8 +36,8 @@ type endpointSet struct {
 
 type endpoint struct {
 	bucketURL url.URL
-	// avoidedUntil is in Unix nanoseconds.
-	avoidedUntil atomic.Int64
+	// probeTime is in Unix nanoseconds, and 0 unless the endpoint is avoided.
+	probeTime atomic.Int64
 }
 
 // ResolveEndpoint implements s3.EndpointResolverV2.
@@ -45,24 +45,39 @@ func (s *endpointSet) ResolveEndpoint(context.Context, s3.EndpointParameters) (s
 	return smithyendpoints.Endpoint{URI: s.chooseEndpoint().bucketURL, Properties: buildSigningProperties()}, nil
 }
 
+// chooseEndpoint tests no failed endpoint with the caller's request, whose failure can abort the upload of a large object.
 func (s *endpointSet) chooseEndpoint() (chosen *endpoint) {
 	first, now := s.requestCount.Add(1), time.Now().UnixNano()
 	for offset := range uint64(len(s.endpoints)) {
 		chosen = s.endpoints[(first+offset)%uint64(len(s.endpoints))]
-		if chosen.avoidedUntil.Load() < now {
+		probeTime := chosen.probeTime.Load()
+		if probeTime == 0 {
 			break
+		} else if probeTime < now && chosen.probeTime.CompareAndSwap(probeTime, now+int64(2*endpointPause)) {
+			go s.probeEndpoint(chosen)
 		}
 	}
 	return chosen
 }
 
+// probeEndpoint accepts any response, so its request needs no signature.
+func (s *endpointSet) probeEndpoint(e *endpoint) {
+	ctx, cancel := context.WithTimeout(context.Background(), endpointPause)
+	defer cancel()
+	request := &http.Request{Method: http.MethodHead, URL: new(e.bucketURL), Header: http.Header{}}
+	if response, err := s.transport.RoundTrip(request.WithContext(ctx)); err == nil {
+		response.Body.Close()
+		e.probeTime.Store(0)
+	}
+}
+
 // Do implements s3.HTTPClient.
 func (s *endpointSet) Do(request *http.Request) (*http.Response, error) {
 	response, err := s.transport.RoundTrip(request)
-	if err != nil {
+	if err != nil && len(s.endpoints) > 1 {
 		for _, failed := range s.endpoints {
 			if failed.bucketURL.Host == request.URL.Host {
-				failed.avoidedUntil.Store(time.Now().Add(endpointPause).UnixNano())
+				failed.probeTime.Store(time.Now().Add(endpointPause).UnixNano())
 			}
 		}
 	}
