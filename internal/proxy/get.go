@@ -91,8 +91,8 @@ func (p *Proxy) prepareRead(request *object.GetRequest, streak *overwriteStreak)
 	options.ExpectsCopy = mayHaveCopy(request.Key) && p.getCopyPolicy(request).expectsCopy()
 	call.isUncommitted = false
 	if accepts := request.AcceptsUncommitted; accepts != nil {
-		options.AcceptsUncommitted = func(state protocol.State) bool {
-			call.isUncommitted = accepts(buildInfo(&state))
+		options.AcceptsUncommitted = func(state protocol.State, isVersionCommitted bool) bool {
+			call.isUncommitted = accepts(buildInfo(&state), isVersionCommitted)
 			return call.isUncommitted
 		}
 	}

@@ -15,10 +15,13 @@ func (p *Proxy) GetVersion(request object.GetRequest, id object.HistoryID) (obje
 	versions, keys := p.openHistory(request.Key, nil)
 	g := versionGet{proxy: p, request: request, id: id, maySkipCommit: !mutation.IsDisabled("a read by ID commits no other version")}
 	_, err := versions.Search(id, g.lookUpKey)
-	// A confirmed entry has all acknowledged tags, whichever version is current. Its absence proves nothing while either key is uncommitted.
+	// A confirmed entry has all acknowledged tags, whichever version is current. Without one, the uncommitted head may have dropped the
+	// version, which another read could still find.
 	if errors.Is(err, protocol.ErrNotFound) && g.hasSkippedCommit && !mutation.IsDisabled("a version is absent only beside a committed head") {
 		g.maySkipCommit = false
-		_, err = versions.Search(id, g.lookUpKey)
+		if head, headErr := g.lookUpKey(request.Key); headErr != nil || head != nil && history.Selects(id, head) {
+			err = headErr
+		}
 	}
 	if err != nil {
 		g.result.Close()
@@ -52,9 +55,9 @@ func (g *versionGet) lookUpKey(key string) (*object.Info, error) {
 		}
 	}
 	if g.maySkipCommit {
-		request.AcceptsUncommitted = func(info object.Info) bool {
-			isOther := !history.Selects(g.id, &info)
-			g.hasSkippedCommit = g.hasSkippedCommit || isOther
+		request.AcceptsUncommitted = func(info object.Info, isVersionCommitted bool) bool {
+			isOther := key == g.request.Key && !history.Selects(g.id, &info)
+			g.hasSkippedCommit = g.hasSkippedCommit || isOther && !isVersionCommitted
 			return isOther
 		}
 	}

@@ -55,7 +55,7 @@ type Options struct {
 	VersionOnly bool
 	// AcceptsUncommitted, if not nil, gets each live state that the read would have to commit. If it returns true, that state
 	// becomes the result without its bytes, and a later read may return an older one.
-	AcceptsUncommitted func(state protocol.State) bool
+	AcceptsUncommitted func(state protocol.State, isVersionCommitted bool) bool
 	// PrecedesChange says that the read is a step of a change, to which the promise of MaxReadRequests does not apply.
 	PrecedesChange bool
 	// NeedsWallClock sets Request.NeedsWallClock in first requests.

@@ -47,7 +47,8 @@ func (r *Read) decideResult(targets []target, result *protocol.State) (_ []targe
 			id = protocol.StateID{Version: version}
 		}
 		t.isCommitted, t.lacksBytes = r.IsCommitted(&id) || mutation.IsDisabled("a read returns only committed states"), r.lacksBytes(c, &t.state)
-		if accepts := r.options.AcceptsUncommitted; t.isCommitted && !t.lacksBytes || !t.isCommitted && accepts != nil && t.state.IsLive() && accepts(t.state) {
+		if accepts := r.options.AcceptsUncommitted; t.isCommitted && !t.lacksBytes ||
+			!t.isCommitted && accepts != nil && t.state.IsLive() && accepts(t.state, r.IsCommitted(&protocol.StateID{Version: version})) {
 			*result = t.state
 			return targets, true
 		}
