@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -174,10 +175,14 @@ func newAcceptLossCommand() *cobra.Command {
 			return err
 		}
 		s.recordAction(ctx)
-		if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
-			return fmt.Errorf("the partitions accept writes, but the command must be repeated for their hidden records: %w", err)
+		var errSkipped error
+		if len(loss.SkippedPartitions) > 0 {
+			errSkipped = fmt.Errorf("%d skipped partitions still refuse writes", len(loss.SkippedPartitions))
 		}
-		return s.printMessage(loss, "%s", formatAcceptedLoss(loss))
+		if err := s.useRemainingServers(ctx, silent, replaceHiddenRecords); err != nil {
+			return errors.Join(errSkipped, fmt.Errorf("the loss is accepted, but the command must be repeated for their hidden records: %w", err))
+		}
+		return errors.Join(s.printMessage(loss, "%s", formatAcceptedLoss(loss)), errSkipped)
 	})
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command

@@ -97,6 +97,9 @@ func newNodeAddCommand() *cobra.Command {
 		})
 	addNodeFlags(command, &node)
 	command.Flags().StringVar(&nodesFile, "nodes-file", "", "JSON array of nodes, as for init")
+	for _, field := range operator.NodeFields {
+		command.MarkFlagsMutuallyExclusive("nodes-file", field.Name)
+	}
 	return command
 }
 

@@ -20,10 +20,8 @@ const (
 )
 
 func newObjectCommand() *cobra.Command {
-	command := &cobra.Command{Use: "object", Short: "Examine stored objects"}
-	command.AddCommand(newListUnreadableCommand(), newOperatorCommand("inspect BUCKET KEY",
+	return newGroupCommand("object", "Examine stored objects", newListUnreadableCommand(), newOperatorCommand("inspect BUCKET KEY",
 		"Show the versions, markers and metadata timestamps on each of an object's 14 servers", cobra.ExactArgs(2), inspectObject))
-	return command
 }
 
 func inspectObject(ctx context.Context, s *operatorSession, arguments []string) error {

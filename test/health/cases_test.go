@@ -169,6 +169,29 @@ func TestAcceptLossReplacesFiveRemovedHolders(t *testing.T) {
 	require.NoError(t, h.tryCommand("node", "wait"))
 }
 
+func TestAcceptLossFailsAfterItHasSkippedPartitions(t *testing.T) {
+	h := startHarness(t, 21)
+	listHolders := func(key int) (names []string) {
+		var report inspect.Report
+		require.NoError(t, json.Unmarshal([]byte(h.RunCommand("object", "inspect", bucket, fmt.Sprint(key), "--json")), &report))
+		for _, slot := range report.Slots {
+			names = append(names, slot.Node)
+		}
+		return names
+	}
+	// Two partitions lose five common holders. The second also has a holder that is down, and is not replaced.
+	first := listHolders(0)
+	var common, others []string
+	for key := 1; len(others) == 0; key++ {
+		second := listHolders(key)
+		others = slices.DeleteFunc(slices.Clone(second), func(name string) bool { return slices.Contains(first, name) })
+		common = slices.DeleteFunc(second, func(name string) bool { return slices.Contains(others, name) })
+	}
+	h.Kill(append(others[:1], common[:5]...)...)
+	h.RunCommand(append([]string{"node", "replace"}, common[:5]...)...)
+	require.ErrorContains(t, h.tryCommand("repair", "accept-loss", "--yes"), "skipped partitions still refuse writes")
+}
+
 func TestAcceptLossRestoresTheQuorumOfTheSurvivors(t *testing.T) {
 	h := startHarness(t, 14)
 	h.putObjectsWithoutWholeCopies()
