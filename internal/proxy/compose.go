@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -52,6 +53,22 @@ func (p *Proxy) ResolveCompose(recordKey string) error {
 // ConfirmCompose implements object.Store.
 func (p *Proxy) ConfirmCompose(recordKey string) error {
 	return p.changeRecord(recordKey, nil, (*change.UploadRecord).ConfirmPublication)
+}
+
+// EndCompose implements object.Store. The receipt is the second half of the tombstone's ID.
+func (p *Proxy) EndCompose(recordKey string, receipt object.Receipt) error {
+	version := generateVersionID()
+	copy(version[len(version)-len(receipt):], receipt[:])
+	return p.writeTombstone(recordKey, version, nil)
+}
+
+// HasReceipt implements object.Store.
+func (p *Proxy) HasReceipt(recordKey string, receipt object.Receipt) (bool, error) {
+	state, err := change.ReadState(executor{proxy: p}, recordKey)
+	if err != nil {
+		return false, classifyError(err)
+	}
+	return bytes.HasSuffix(state.ID.Version.ID[:], receipt[:]), nil
 }
 
 func (p *Proxy) changeRecord(recordKey string, client object.Client, change func(*change.UploadRecord) error) error {

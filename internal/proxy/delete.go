@@ -3,19 +3,24 @@ package proxy
 import (
 	"ecstore/internal/coordinator"
 	"ecstore/internal/object"
+	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
 	"ecstore/internal/rpc"
 )
 
 // Delete implements object.Store.
 func (p *Proxy) Delete(key string, client object.Client) error {
+	return p.writeTombstone(key, generateVersionID(), client)
+}
+
+func (p *Proxy) writeTombstone(key string, version protocol.VersionID, client object.Client) error {
 	ticket, err := p.admitWrite(key)
 	if err != nil {
 		return err
 	}
 	defer ticket.Finish()
 	run, operation := &coordinator.Run{}, &change.Delete{}
-	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), generateVersionID(), p.getOrigin(client))
+	operation.Init(run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeWrite), version, p.getOrigin(client))
 	err = run.Execute(operation)
 	p.cache.remove(key)
 	return classifyError(err)

@@ -19,8 +19,8 @@ func (c *checker) checkVersions() {
 		case KindGet, KindHead, KindGetTags, KindTag, KindRestore:
 			c.checkVersionRead(r)
 		case KindWrite, KindCopy, KindDelete:
-			// A copy or a completion that has sent its status early has no ID.
-			if r.isSuccess() && r.VersionID == "" && !r.HasEarlyStatus {
+			// A copy or a completion sends its headers after 50 s, when it may not have an ID yet.
+			if r.isSuccess() && r.VersionID == "" && !(r.HasEarlyStatus && r.End-r.Start >= 50*time.Second) {
 				c.report(RuleVersion, r, "the response has no version ID")
 			}
 		}

@@ -44,6 +44,8 @@ type Store struct {
 
 	outcomeMutex sync.Mutex
 	outcomes     map[string]outcome
+	// receipts maps the key of a record to the object.Receipt of its deletion.
+	receipts sync.Map
 }
 
 // NewStore returns an empty Store.
@@ -246,6 +248,21 @@ func (s *Store) ConfirmCompose(recordKey string) error {
 // ResolveCompose implements object.Store. No Compose of this store is ever interrupted.
 func (s *Store) ResolveCompose(recordKey string) error {
 	return s.getInjectedError("ResolveCompose", recordKey)
+}
+
+// EndCompose implements object.Store.
+func (s *Store) EndCompose(recordKey string, receipt object.Receipt) error {
+	err := s.Delete(recordKey, nil)
+	if err == nil {
+		s.receipts.Store(recordKey, receipt)
+	}
+	return err
+}
+
+// HasReceipt implements object.Store.
+func (s *Store) HasReceipt(recordKey string, receipt object.Receipt) (bool, error) {
+	stored, _ := s.receipts.Load(recordKey)
+	return stored == receipt, nil
 }
 
 // ReadClock implements object.Store.

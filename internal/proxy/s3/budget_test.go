@@ -21,7 +21,7 @@ var bodyTransfers = map[string]string{
 	"sendObject":     "the store has pinned the bytes",
 	"streamRange":    "the store's budget for transfers",
 	"sendError":      "a constant",
-	"sendHeartbeat":  "a constant",
+	"sendEarlyChunk": "a constant",
 	"watchBucket":    "a constant",
 	"readBody":       "transfer.MaxUnbudgetedDocument, or a transfer.Document",
 	"readForm":       "Exchange.ChargeMemory",

@@ -96,7 +96,7 @@ func (s *Server) readSource(r *request, source copySource, rangeHeader string, c
 	if err != nil {
 		return err
 	}
-	// A repeated attempt has already started its heartbeats, and named the version of the first.
+	// copyToOwnHistory has already started its heartbeats, and names the source of its last attempt.
 	if source.isVersioned && r.heartbeat == nil {
 		r.AddHeader(copySourceVersionHeader, versionapi.FormatID(current.attributes.Envelope.HistoryID))
 	}
@@ -183,15 +183,12 @@ func (s *Server) copyObject(r *request) error {
 	} else if source.storeKey == r.getStoreKey() && !mutation.IsDisabled("self-copy writes no version") {
 		return s.copyToSelf(r, source, options)
 	}
-	return s.copyBytes(r, source, options, nil)
+	return s.copyBytes(r, source, options)
 }
 
-// copyBytes writes a new version. observeSource, if not nil, gets the version that is copied before that.
-func (s *Server) copyBytes(r *request, source copySource, options copyOptions, observeSource func(*object.Info)) error {
+// copyBytes writes a new version.
+func (s *Server) copyBytes(r *request, source copySource, options copyOptions) error {
 	return s.readSource(r, source, "", func(info *object.Info, current *version, body *payload) error {
-		if observeSource != nil {
-			observeSource(info)
-		}
 		if !options.replacesHeaders {
 			options.headers.Lines = current.headers.Lines
 		}

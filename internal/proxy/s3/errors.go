@@ -116,6 +116,9 @@ func (s *Server) sendError(r *request, err error) {
 	if s.config.IsIsolated != nil && s.config.IsIsolated() {
 		r.DisableKeepAlive()
 	}
+	if r.HasSentStatusOK() && r.SupportsChunks() {
+		r.sendEarlyChunk()
+	}
 	if r.Status == 0 && r.operation == stsOperation {
 		err = errors.Join(err, r.sendSTSError(failure))
 	} else if r.Status == 0 && failure == errSlowDown {

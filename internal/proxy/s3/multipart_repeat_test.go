@@ -3,11 +3,20 @@ package s3_test
 import (
 	"encoding/base64"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/object"
+	"ecstore/internal/protocol"
+	"ecstore/internal/proxy"
+	"ecstore/internal/proxy/s3"
 	"ecstore/internal/s3api/checksum"
+	"ecstore/internal/storage/storagetest"
 )
 
 func TestRepeatedCompletionIsCheckedAgainstThePublishedObject(t *testing.T) {
@@ -36,5 +45,79 @@ func TestRepeatedCompletionIsCheckedAgainstThePublishedObject(t *testing.T) {
 			f.requireStatus(200, complete("<ChecksumCRC64NVME>"+right+"</ChecksumCRC64NVME>"))
 		}
 		f.requireContent("layer", data)
+	}
+}
+
+// prepareCompletion uploads parts with their CRC32, and returns a function that completes the upload with further elements in each part.
+func (f *fixture) prepareCompletion(parts ...[]byte) (complete func(getElements func(part []byte) string, headers ...string) response) {
+	u := f.createUpload("layer", "CRC32", "")
+	var etags []string
+	for index, part := range parts {
+		etags = append(etags, *u.putPart(int32(index+1), part).ETag)
+	}
+	return func(getElements func([]byte) string, headers ...string) response {
+		var document string
+		for index, part := range parts {
+			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag>%s</Part>", index+1, etags[index], getElements(part))
+		}
+		return f.sendSigned("POST", "/tiles/layer?uploadId="+*u.id, "<CompleteMultipartUpload>"+document+"</CompleteMultipartUpload>", headers...)
+	}
+}
+
+func formatCRC64Element(part []byte) string {
+	return "<ChecksumCRC64NVME>" + base64.StdEncoding.EncodeToString(digestBytes(checksum.CRC64NVME, part)) + "</ChecksumCRC64NVME>"
+}
+
+func omitElements([]byte) string { return "" }
+
+func TestRepeatedCompletionChecksPartChecksumsThatTheObjectHasNotKept(t *testing.T) {
+	f := newFixture(t)
+	for _, parts := range [][][]byte{{[]byte("data")}, {generateBytes(1, 5<<20), []byte("last")}} {
+		complete := f.prepareCompletion(parts...)
+		f.requireStatus(200, complete(omitElements))
+		f.requireError(400, "InvalidPart", complete(func(part []byte) string { return formatCRC64Element(part[:min(len(part)-1, 5<<20)]) }))
+		f.requireStatus(200, complete(formatCRC64Element))
+	}
+}
+
+// recordKeepingStore fails the deletion of an upload's record while keepsRecord is set, as a crash of the proxy would.
+type recordKeepingStore struct {
+	*proxy.Proxy
+	keepsRecord *atomic.Bool
+}
+
+func (s recordKeepingStore) EndCompose(recordKey string, receipt object.Receipt) error {
+	if s.keepsRecord.Load() {
+		return object.ErrUnavailable
+	}
+	return s.Proxy.EndCompose(recordKey, receipt)
+}
+
+func TestRepeatedCompletionSucceedsAfterAnOverwrite(t *testing.T) {
+	t.Parallel()
+	store := recordKeepingStore{newProxy(storagetest.StartCluster(t, protocol.SlotCount, 2), time.Now), new(atomic.Bool)}
+	f := newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond })
+	for _, versioning := range []string{"", "Enabled", "Suspended"} {
+		if versioning != "" {
+			f.requireStatus(200, f.sendVersioning(versioning))
+		}
+		for _, keepsRecord := range []bool{false, true} {
+			complete := f.prepareCompletion([]byte("data"))
+			store.keepsRecord.Store(keepsRecord)
+			require.Equal(t, keepsRecord, complete(omitElements).StatusCode == 503)
+			store.keepsRecord.Store(false)
+			published := f.requireStatus(200, f.sendSigned("HEAD", "/tiles/layer", "")).Header
+			f.changeKey("PUT", "layer", "later")
+			for range 2 {
+				result := f.requireStatus(200, complete(omitElements))
+				require.Contains(t, result.body, strings.Trim(published.Get("ETag"), `"`))
+				if versioning == "Enabled" {
+					require.Equal(t, published.Get("x-amz-version-id"), result.Header.Get("x-amz-version-id"))
+				}
+			}
+			f.requireError(404, "NoSuchUpload", complete(omitElements, "x-amz-mp-object-size: 5"))
+			f.requireError(404, "NoSuchUpload", complete(omitElements, "If-Match: *"))
+			f.requireContent("layer", []byte("later"))
+		}
 	}
 }

@@ -96,7 +96,10 @@ func TestMultipartUpload(t *testing.T) {
 	f.requireError(416, "InvalidPartNumber", f.sendSigned("GET", "/tiles/layer?partNumber=3", ""))
 
 	f.putObject("layer", second)
-	_, err = u.completeParts(resent, last)
+	repeated, err = u.completeParts(resent, last)
+	require.NoError(t, err)
+	require.Equal(t, etag, *repeated.ETag)
+	_, err = u.completeParts(last)
 	requireCode(t, "NoSuchUpload", err)
 	f.requireContent("layer", second)
 }

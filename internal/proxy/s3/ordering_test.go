@@ -160,6 +160,8 @@ type crashingStore struct{ object.Store }
 
 func (crashingStore) Delete(string, object.Client) error { return object.ErrUnavailable }
 
+func (crashingStore) EndCompose(string, object.Receipt) error { return object.ErrUnavailable }
+
 func TestRepeatedCompletionUndoesNoChange(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.StartCluster(t, protocol.SlotCount, 1)

@@ -226,6 +226,9 @@ func TestNoChangeSkipsItsFifthProbe(t *testing.T) {
 	for _, httpVersion := range []string{"HTTP/1.0", "HTTP/1.1"} {
 		steps, results := make(chan struct{}), make(chan bool)
 		probeClient := func(_ string, client object.Client) error {
+			if client == nil {
+				return nil // The completion deletes its part.
+			}
 			awaitProbes(client, 4)
 			steps <- struct{}{}
 			steps <- struct{}{}

@@ -42,12 +42,8 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 	var hashed object.Info
 	var computed checksum.Value
 	if options.algorithm != checksum.None {
-		if err := s.readSource(r, source, "", func(info *object.Info, _ *version, body *payload) (err error) {
-			r.startHeartbeat(s.config.HeartbeatInterval)
-			hashed = *info
-			computed, err = computeChecksum(body, options.algorithm, info.Checksum)
-			return err
-		}); err != nil {
+		var err error
+		if hashed, computed, err = s.hashSource(r, source, options.algorithm); err != nil {
 			return err
 		}
 	}
@@ -90,6 +86,17 @@ func (s *Server) updateSource(r *request, source copySource, options copyOptions
 		return err
 	}
 	return r.sendCopyResult("CopyObjectResult", &stored)
+}
+
+// hashSource returns the version that source selects, and its checksum.
+func (s *Server) hashSource(r *request, source copySource, algorithm checksum.Algorithm) (hashed object.Info, computed checksum.Value, err error) {
+	err = s.readSource(r, source, "", func(info *object.Info, _ *version, body *payload) (err error) {
+		r.startHeartbeat(s.config.HeartbeatInterval)
+		hashed = *info
+		computed, err = computeChecksum(body, algorithm, info.Checksum)
+		return err
+	})
+	return hashed, computed, err
 }
 
 // computeChecksum reads body, whose CRC64NVME is crc.

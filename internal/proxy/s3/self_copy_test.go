@@ -75,40 +75,35 @@ func TestSelfCopyThatNamesOnlyAStorageClass(t *testing.T) {
 	require.Equal(t, []any{etag, "1", int32(1)}, []any{*output.ETag, output.Metadata["a"], *output.TagCount})
 }
 
-// retaggingStore runs updateTags between the read of the source of a copy and its write.
-type retaggingStore struct {
+// interruptingStore runs concurrentChange once, between the read of the source of a copy and its write.
+type interruptingStore struct {
 	*proxy.Proxy
-	updateTags *atomic.Pointer[func()]
+	concurrentChange *atomic.Pointer[func()]
 }
 
-func (s retaggingStore) runUpdate() {
-	if update := s.updateTags.Swap(nil); update != nil {
-		(*update)()
-	}
-}
-
-func (s retaggingStore) Put(request object.PutRequest) (object.Info, error) {
-	s.runUpdate()
-	return s.Proxy.Put(request)
-}
-
-func (s retaggingStore) RestoreVersion(request object.RestoreRequest) (object.Info, error) {
+func (s interruptingStore) RestoreVersion(request object.RestoreRequest) (object.Info, error) {
 	computeHeaders := request.ComputeHeaders
 	request.ComputeHeaders = func(info object.Info) (string, error) {
-		s.runUpdate()
+		if change := s.concurrentChange.Swap(nil); change != nil {
+			(*change)()
+		}
 		return computeHeaders(info)
 	}
 	return s.Proxy.RestoreVersion(request)
 }
 
-func TestVersionedSelfCopyKeepsAConcurrentTagUpdate(t *testing.T) {
+func newInterruptingFixture(t *testing.T) (*fixture, interruptingStore) {
 	t.Parallel()
-	store := retaggingStore{newProxy(storagetest.StartCluster(t, protocol.SlotCount, 2), time.Now), new(atomic.Pointer[func()])}
-	f := newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond })
+	store := interruptingStore{newProxy(storagetest.StartCluster(t, protocol.SlotCount, 2), time.Now), new(atomic.Pointer[func()])}
+	return newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond }), store
+}
+
+func TestVersionedSelfCopyKeepsAConcurrentTagUpdate(t *testing.T) {
+	f, store := newInterruptingFixture(t)
 	const replacesHeaders = "x-amz-metadata-directive: REPLACE"
 	// copyDuringUpdate returns the tags after a self-copy, during which the current version gets the tag "concurrent".
 	copyDuringUpdate := func(sourceQuery string, headers ...string) string {
-		store.updateTags.Store(new(func() {
+		store.concurrentChange.Store(new(func() {
 			assert.Equal(t, 200, f.sendSigned("PUT", "/tiles/a?tagging", "<Tagging><TagSet><Tag><Key>t</Key><Value>concurrent</Value></Tag></TagSet></Tagging>").StatusCode)
 		}))
 		f.changeKey("PUT", "a", "", append(headers, "x-amz-copy-source: tiles/a"+sourceQuery)...)
@@ -129,4 +124,30 @@ func TestVersionedSelfCopyKeepsAConcurrentTagUpdate(t *testing.T) {
 	noncurrent := putVersion()
 	putVersion()
 	require.Contains(t, copyDuringUpdate(noncurrent), "initial")
+}
+
+func TestVersionedSelfCopyKeepsTheETagOfAMultipartObject(t *testing.T) {
+	f := newVersionedFixture(t)
+	first, last := generateBytes(1, 5<<20), []byte("last")
+	f.requireStatus(200, f.prepareCompletion(first, last)(omitElements))
+	etag := f.sendSigned("HEAD", "/tiles/layer", "").Header.Get("ETag")
+	for _, change := range []string{"x-amz-checksum-algorithm: SHA256", "x-amz-metadata-directive: REPLACE"} {
+		f.changeKey("PUT", "layer", "", "x-amz-copy-source: tiles/layer", "x-amz-meta-a: 1", change)
+		require.Equal(t, etag, f.sendSigned("HEAD", "/tiles/layer", "").Header.Get("ETag"))
+		require.Equal(t, string(last), f.sendSigned("GET", "/tiles/layer?partNumber=2", "").body)
+	}
+	whole := append(first, last...)
+	output := f.requireContent("layer", whole)
+	require.Equal(t, []string{base64.StdEncoding.EncodeToString(digestBytes(checksum.SHA256, whole)), "1"}, []string{*output.ChecksumSHA256, output.Metadata["a"]})
+}
+
+func TestVersionedSelfCopyNamesTheSourceOfItsLastAttempt(t *testing.T) {
+	f, store := newInterruptingFixture(t)
+	f.requireStatus(200, f.sendVersioning("Enabled"))
+	f.changeKey("PUT", "a", "first")
+	secondIDs := make(chan string, 1)
+	store.concurrentChange.Store(new(func() { secondIDs <- f.sendSigned("PUT", "/tiles/a", "second").Header.Get("x-amz-version-id") }))
+	result := f.requireStatus(200, f.sendSigned("PUT", "/tiles/a", "", "x-amz-copy-source: tiles/a", "x-amz-metadata-directive: REPLACE"))
+	require.Equal(t, <-secondIDs, result.Header.Get("x-amz-copy-source-version-id"))
+	f.requireContent("a", []byte("second"))
 }

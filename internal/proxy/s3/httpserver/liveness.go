@@ -68,9 +68,24 @@ func (e *Exchange) RecordVersion(id [16]byte) { e.sentVersion = id }
 // GetPreviousVersion returns the argument of the latest RecordVersion for an earlier response on the connection, or zero.
 func (e *Exchange) GetPreviousVersion() [16]byte { return e.worker.previousVersion }
 
-// PromiseStatusOK lets the probes continue beyond the status code, for a response that cannot have chunks. Once they
-// have, a response with another status aborts the connection.
-func (e *Exchange) PromiseStatusOK() { e.isStatusPromised = true }
+// PromiseStatusOK lets the probes continue beyond the status code, for a response whose head cannot be sent yet. Once they
+// have, a response with another status aborts the connection. It ends UseInterimProbes, and must not follow an unanswered probe.
+func (e *Exchange) PromiseStatusOK() {
+	e.isStatusPromised, e.usesInterimProbes, e.interimProbeCount = true, false, 0
+}
+
+// HasSentStatusOK reports whether the status 200 has begun, although Status is still 0.
+func (e *Exchange) HasSentStatusOK() bool {
+	return e.Status == 0 && e.worker.sentPrefixLength > len(statusLinePrefix)
+}
+
+// ExtendStatusLine sends one more byte of the status line, as a probe does. It requires PromiseStatusOK and a Status of 0.
+func (e *Exchange) ExtendStatusLine() (isSent bool) {
+	w := e.worker
+	offset := min(w.sentPrefixLength, len(promisedPrefix)-1)
+	w.sentPrefixLength++
+	return w.writeBody(promisedPrefixBytes[offset:offset+1]) == nil
+}
 
 // UseInterimProbes makes each probe a whole 100 Continue, so that a crash of the server leaves no partial status line. The
 // peer must accept an unsolicited interim response. It has no effect with HTTP/1.0, and must precede the first probe.
@@ -127,9 +142,7 @@ func (e *Exchange) sendProbeSegment(segmentIndex int) bool {
 	if e.usesInterimProbes {
 		return w.writeBody(interimProbeSegments[segmentIndex]) == nil
 	}
-	offset := min(w.sentPrefixLength, len(promisedPrefix)-1)
-	w.sentPrefixLength++
-	return w.writeBody(promisedPrefixBytes[offset:offset+1]) == nil
+	return e.ExtendStatusLine()
 }
 
 // appendStatusLine appends the part of the status line that the probes have not sent.

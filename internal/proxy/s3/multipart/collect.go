@@ -111,8 +111,13 @@ func (u Upload) Abort(store object.Store, client object.Client) error {
 
 // deleteUpload removes an upload whose outcome is decided.
 func (u Upload) deleteUpload(store object.Store) error {
-	if err := store.Delete(u.formatRecordKey(), nil); err != nil {
-		return reportPossibleEffect(err)
+	return u.deleteParts(store, store.Delete(u.formatRecordKey(), nil))
+}
+
+// deleteParts follows the deletion of the record, which has returned recordError.
+func (u Upload) deleteParts(store object.Store, recordError error) error {
+	if recordError != nil {
+		return reportPossibleEffect(recordError)
 	}
 	// The upload has ended, whatever happens here: CollectUploads deletes the parts that remain.
 	_, _ = deleteKeys(context.Background(), store, u.formatPartPrefix(), selectAll, deletePart)

@@ -52,7 +52,7 @@ type Completion struct {
 }
 
 // Complete joins the parts into the object and ends the upload. A repeated request never undoes a
-// change, and once the upload has ended succeeds for as long as the object is not overwritten.
+// change. Once the upload has ended, it succeeds for as long as the object is current or the store keeps the receipt.
 func (u Upload) Complete(store object.Store, completion Completion) (metadata.Attributes, error) {
 	digest, err := u.digestParts(completion.Parts)
 	if err != nil {
@@ -65,10 +65,12 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 		if readError != nil && !errors.Is(err, object.ErrOverloaded) {
 			return attributes, reportPossibleEffect(readError)
 		} else if published == nil {
-			return attributes, u.classifyFailure(store, err)
+			return u.repeatReplaced(store, &completion, digest, u.classifyFailure(store, err))
 		}
 		attributes, _ = metadata.DecodeAttributes(published.Attributes) // findPublished has decoded them.
 		if err := completion.checkPublished(published, attributes); err != nil {
+			return attributes, err
+		} else if err := u.checkUnstoredChecksums(store, &completion, published, &attributes); err != nil {
 			return attributes, err
 		}
 	}
@@ -84,16 +86,13 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 			return attributes, reportPossibleEffect(err)
 		}
 	}
-	return attributes, u.deleteUpload(store)
+	return attributes, u.deleteParts(store, store.EndCompose(u.formatRecordKey(), completion.computeReceipt(digest)))
 }
 
 // findPublished returns the current object if it has digest, and otherwise nil. It opens the bytes of such an object, because
 // the marker of a write that has failed for lost fragments can be current too.
 func (u Upload) findPublished(store object.Store, digest [16]byte) (*object.Info, error) {
-	hasDigest := func(info object.Info) bool {
-		attributes, err := metadata.DecodeAttributes(info.Attributes)
-		return err == nil && attributes.UploadDigest == digest
-	}
+	hasDigest := func(info object.Info) bool { return hasUploadDigest(info, digest) }
 	current, err := store.Get(object.GetRequest{Key: u.Key, NeedsBody: hasDigest})
 	if errors.Is(err, object.ErrNotFound) {
 		return nil, nil
@@ -175,8 +174,12 @@ func (u Upload) composeObject(store object.Store, completion Completion, digest 
 	for _, part := range parts {
 		request.Sources = append(request.Sources, object.Source{Key: u.formatPartKey(part.Number), Size: part.Size, Checksum: part.crc64NVME})
 	}
-	request.Versioning, request.ReportID = completion.Versioning, func(id object.HistoryID) { attributes.Envelope.HistoryID = id }
+	isReported := false
+	request.Versioning, request.ReportID = completion.Versioning, func(id object.HistoryID) { attributes.Envelope.HistoryID, isReported = id, true }
 	err = store.Compose(request)
+	if err == nil && !isReported {
+		attributes.Envelope.HistoryID, err = u.findReplacedID(store, completion.Versioning, digest)
+	}
 	return attributes, err
 }
 

@@ -1,6 +1,9 @@
 package multipart
 
 import (
+	"errors"
+	"slices"
+
 	"ecstore/internal/object"
 	"ecstore/internal/s3api/checksum"
 	"ecstore/internal/s3api/metadata"
@@ -27,6 +30,47 @@ func (c *Completion) checkPublished(info *object.Info, attributes metadata.Attri
 		attributes.Checksum = checksum.FromCRC64NVME(info.Checksum)
 	}
 	return c.checkChecksum(&attributes)
+}
+
+// checkUnstoredChecksums completes checkPublished for the part checksums that the object of info has not kept. Unless an equal
+// request has succeeded, it computes them from the bytes.
+func (u Upload) checkUnstoredChecksums(store object.Store, c *Completion, info *object.Info, attributes *metadata.Attributes) error {
+	isUnstored := func(value checksum.Value) bool { return value.Algorithm != attributes.PartChecksums.Algorithm }
+	if !slices.ContainsFunc(c.Parts, func(reference PartReference) bool { return slices.ContainsFunc(reference.Checksums, isUnstored) }) {
+		return nil
+	}
+	if hasReceipt, err := store.HasReceipt(u.formatRecordKey(), c.computeReceipt(attributes.UploadDigest)); hasReceipt || err != nil {
+		return reportPossibleEffect(err)
+	}
+	current, err := store.Get(object.GetRequest{Key: u.Key})
+	if err != nil && !errors.Is(err, object.ErrNotFound) {
+		return reportPossibleEffect(err)
+	}
+	defer current.Close()
+	if current.Version != info.Version {
+		return s3err.ServiceUnavailable.Errorf("the object was replaced during the check of its parts; retry with backoff")
+	}
+	for index, reference := range c.Parts {
+		offset, length, err := attributes.LocatePart(index+1, info.Size)
+		if err != nil {
+			return ErrNoSuchUpload // The object has not kept the sizes of its parts either.
+		}
+		for _, expected := range reference.Checksums {
+			if !isUnstored(expected) {
+				continue
+			}
+			hash := expected.Algorithm.NewHash()
+			if current.Body == nil {
+				hash.Write(current.Bytes.GetBytes()[offset:][:length])
+			} else if err := current.Body.WriteRange(hash, offset, length); err != nil {
+				return reportPossibleEffect(err)
+			}
+			if string(hash.Sum(nil)) != expected.Digest {
+				return newPartChecksumError(reference.Number, expected)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Completion) checkSize(size int64) error {
