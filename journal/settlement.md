@@ -105,7 +105,7 @@ limit loses no acknowledged change, and needs an operator to put back a replaced
 
 **The retried completion is not such a limit.** Its first attempt began before F failed, and any PUT that overlaps a failed change can be replaced by it later, even without a replaced disk. The settlement of a retry gives more than
 the guarantees promise. It could give that after a returning disk too, if reads ignored F beside a write watermark without asking for five voters. The watermark also covers the base, so it would have to name the base, and follow a
-third prepare that excludes a late marker. That was not built.
+third prepare that excludes a late marker. That was not built. The retry now [copies its object](bugs/failed-change-replaces-later-update.md#completions) above F instead.
 
 The [tags of a failed update before an expiry](bugs/failed-tags-are-read-before-expiry.md) are the same case, with a metadata update as F.
 

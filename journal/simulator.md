@@ -275,6 +275,7 @@ The check was wrong. PUT#59 replaced the completion, which no client had seen su
 
 A conditional version of format 4 sorts above both, so the case needs a fence. With a stored one it also occurs at cluster version 4, where the retry gets 503 while the failed change is unsettled.
 The tests are `TestFailedPutFollowsACompletionThatReplacedItsFence` and `TestRetriedCompletionThatReplacesAStoredFenceIsRefused`.
+A second reader, also a model, compared that check with the guarantees and the limits of fences, and found that it permits no more than they do.
 
 ## Seeds with a bias
 

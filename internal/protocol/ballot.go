@@ -119,6 +119,10 @@ func (k *KeyState) reportConsensus(request *Request, reply *Reply) {
 				reply.UnfinishedAge = max(reply.UnfinishedAge, f.GetAge(reply.Clock), time.Nanosecond)
 			}
 		}
+	case RequestRead:
+		if request.NeedsWallClock && c.IsOpen() {
+			reply.Consensus = &Consensus{Promise: c.Promise}
+		}
 	case RequestLand:
 		if c.Promise.Round.Compare(k.State.ID.GetLatestTime()) > 0 {
 			reply.Consensus = &Consensus{Promise: c.Promise}

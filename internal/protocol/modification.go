@@ -3,6 +3,8 @@ package protocol
 import (
 	"math"
 	"time"
+
+	"ecstore/internal/base/mutation"
 )
 
 // Modification is the time of a version or of a header update, for clients that identify what they
@@ -57,7 +59,10 @@ func (m Modification) AdvanceTo(date time.Time) Modification {
 // replace the marker.
 func (k *KeyState) reportUnfinished(request *Request, reply *Reply) {
 	for i := len(k.Fragments) - 1; i >= 0 && len(reply.Inventory) < MaxInventory; i-- {
-		if f := &k.Fragments[i]; k.isUnfinished(f, request) {
+		// A header update has settled the write of an expired fragment, which repair keeps while a server is down.
+		f := &k.Fragments[i]
+		isSettled := request.Kind == RequestCommit && f.IsExpired(reply.Clock, DefaultTiming) && !mutation.IsDisabled("an expired fragment does not keep an update from its date")
+		if k.isUnfinished(f, request) && !isSettled {
 			reply.Inventory = append(reply.Inventory, InventoryEntry{f.Version, f.Index})
 		}
 	}

@@ -85,7 +85,29 @@ func (p *Proxy) changeRecord(recordKey string, client object.Client, change func
 
 // newUploadRecord returns a record without its RecordKey. beforeSleep is called whenever the request waits for another.
 func (p *Proxy) newUploadRecord(key string, client object.Client, beforeSleep func()) change.UploadRecord {
-	return change.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key}
+	rewrite := func(published *protocol.State) error {
+		beforeSleep()
+		return p.rewriteObject(key, published)
+	}
+	return change.UploadRecord{Executor: timedExecutor{executor{p, client}, beforeSleep}, Key: key, RewriteObject: rewrite}
+}
+
+// rewriteObject is change.UploadRecord.RewriteObject. The copy has the attributes, the headers and the tags of published.
+func (p *Proxy) rewriteObject(key string, published *protocol.State) error {
+	condition := &change.Condition{DependsOnMetadata: true, InheritsTags: func(*protocol.State) bool { return true }}
+	condition.Check = func(current *protocol.State, _ uint64) error {
+		if current.ID.Version != published.ID.Version {
+			return object.ErrSourceChanged
+		} else if current.Values[protocol.RegisterHeaders] != published.Values[protocol.RegisterHeaders] {
+			return protocol.ErrContended
+		}
+		return nil
+	}
+	keys := &historyKeys{proxy: p, hasTakenEffect: true}
+	if err := keys.CopyObject(key, published, key, condition); !errors.Is(err, object.ErrSourceChanged) {
+		return keys.classifyError(err)
+	}
+	return nil
 }
 
 // timedExecutor implements change.TimedExecutor.

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/testutil/virtualtime"
 )
 
@@ -60,4 +62,52 @@ func testConditionalPutSettlesAFailedDelete(t *testing.T) {
 	holder.Stop()
 	_, err = putIf(p, key, body, matchVersion(settled))
 	require.NoError(t, err, "a settled reservation must not refuse a later change")
+}
+
+// A disk with the marker of the DELETE could return after the settlement.
+func TestRepeatedCompletionMovesItsObjectAboveAFailedDelete(t *testing.T) {
+	for _, size := range []int{100, maxUnlinkedSize + 1} {
+		virtualtime.Test(t, func(t *testing.T) {
+			p, _ := newSmallProxy(t, t.TempDir())
+			request, whole := putParts(t, p, size)
+			request.Tags = "tags"
+			require.NoError(t, p.Compose(request))
+			deletedNanos := uint64(time.Now().UnixNano())
+			require.ErrorIs(t, p.Delete(request.Key, new(clientLostAtProbe)), object.ErrAbandoned)
+			require.NoError(t, p.Compose(request))
+			require.NoError(t, p.Compose(request))
+
+			current, err := change.ReadState(executor{proxy: p}, request.Key)
+			require.NoError(t, err)
+			require.Greater(t, current.ID.Version.Timestamp.Nanos(), deletedNanos)
+			require.Equal(t, "tags", current.Values[protocol.RegisterTags])
+			checkContent(t, p, request.Key, whole, func(int) {})
+		})
+	}
+}
+
+//mutation:requires an expired fragment does not keep an update from its date
+func TestSelfCopyAdvancesItsDateBesideTheFragmentsOfAFailedWrite(t *testing.T) {
+	virtualtime.Test(t, func(t *testing.T) {
+		p, cluster := newSmallProxy(t, t.TempDir())
+		request, _ := putParts(t, p, maxUnlinkedSize+1)
+		key := request.Key
+		require.NoError(t, putBody(p, key, strings.NewReader("old"), 3))
+		joiner, err := p.newPartJoiner(&request)
+		require.NoError(t, err)
+		require.NoError(t, joiner.LinkParts(change.WriteOptions{Version: generateVersionID(), NeedsAllSlots: true, LandOnly: true}))
+		cluster.GetHolder(key, 3).Stop()
+		time.Sleep(2 * protocol.DefaultTiming.GetDeadlineWait())
+
+		isDated := false
+		_, err = p.UpdateMetadata(object.MetadataRequest{
+			Key: key, ComputeHeaders: func(object.Info) (string, error) { return "headers", nil },
+			AdvanceDate: func(headers string, _ time.Time) string {
+				isDated = true
+				return headers
+			},
+		})
+		require.NoError(t, err)
+		require.True(t, isDated)
+	})
 }

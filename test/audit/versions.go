@@ -19,12 +19,20 @@ func (c *checker) checkVersions() {
 		case KindGet, KindHead, KindGetTags, KindTag, KindRestore:
 			c.checkVersionRead(r)
 		case KindWrite, KindCopy, KindDelete:
-			// A copy or a completion sends its headers after 50 s, when it may not have an ID yet.
-			if r.isSuccess() && r.VersionID == "" && !(r.HasEarlyStatus && r.End-r.Start >= 50*time.Second) {
+			if r.isSuccess() && r.VersionID == "" && !c.mayLackVersionID(r) {
 				c.report(RuleVersion, r, "the response has no version ID")
 			}
 		}
 	}
+}
+
+// mayLackVersionID reports whether r has had to send its headers after 50 s, or repeats a completion whose version may have been dropped.
+func (c *checker) mayLackVersionID(r *Request) bool {
+	isRepeatedBy := func(other Request) bool {
+		return other.Kind == KindWrite && other.Key == r.Key && other.Content == r.Content && other.Start != r.Start && other.Start < r.End
+	}
+	return r.HasEarlyStatus && r.End-r.Start >= 50*time.Second ||
+		r.Kind == KindWrite && c.history.HistoryInterval > 0 && slices.ContainsFunc(c.history.Requests, isRepeatedBy)
 }
 
 // checkVersionRead takes each request whose response says whether one version exists.

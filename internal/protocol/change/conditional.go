@@ -98,6 +98,8 @@ type ResolutionOptions struct {
 
 	// published, if not nil, has the suffix of a version that no earlier failed change may replace after the resolution.
 	published *protocol.VersionID
+	// updated, unless zero, is the version that an Update is about to change.
+	updated protocol.Version
 }
 
 // NewResolution returns a change that commits the pending proposal of its key. If there is none, it keeps all earlier
@@ -189,7 +191,7 @@ func (c *ConditionalChange) evaluateBase() {
 
 // checkBase sets the verdict, and reports whether a ballot is needed. Otherwise it has taken the last step.
 func (c *ConditionalChange) checkBase() (needsBallot bool) {
-	if c.confirmsPublication() && !c.isPublicationExposed() {
+	if c.confirmsPublication() && !c.isPublicationExposed() || c.precedesUpdate() && c.base.ID.Version != c.resolution.updated {
 		c.write.state = c.base
 		c.write.end(nil)
 		return false
@@ -377,6 +379,8 @@ func (c *ConditionalChange) selectProposal() {
 		c.accept(nil, c.evaluateBase)
 	case c.confirmsPublication():
 		c.finishConfirmation()
+	case c.precedesUpdate():
+		c.storeUpdateWatermark()
 	case c.resolution != nil || c.verdict != nil:
 		c.acceptEmpty()
 	case c.hasOutdatedTags():

@@ -38,6 +38,8 @@ type UploadRecord struct {
 	Executor TimedExecutor
 	// Key is that of the object, and RecordKey that of the record.
 	Key, RecordKey string
+	// RewriteObject, if not nil, replaces the version of published by a conditional copy, unless another has replaced it.
+	RewriteObject func(published *protocol.State) error
 }
 
 // DecideAbort returns nil if no completion has succeeded or ever will, and ErrNotFound if the record is deleted.

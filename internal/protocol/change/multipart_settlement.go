@@ -34,18 +34,24 @@ func (r *UploadRecord) settleFailedChanges(published protocol.VersionID) error {
 	if mutation.IsDisabled("a repeated completion settles the changes that have failed since its claim") {
 		return nil
 	}
+	var resolution *ConditionalChange
 	buildResolution := func(route quorum.Route) quorum.Operation {
 		origin := r.Executor.GetOrigin()
 		origin.Client = nil // The resolution publishes nothing of this request.
-		return NewResolution(route, ResolutionOptions{Origin: origin, Nonce: r.Executor.GenerateNonce(), published: &published})
+		resolution = NewResolution(route, ResolutionOptions{Origin: origin, Nonce: r.Executor.GenerateNonce(), published: &published})
+		return resolution
 	}
 	err := r.Executor.Execute(r.Key, buildResolution)
-	if err != errWriterRunning || mutation.IsDisabled("a repeated completion outlasts its own reservation") {
+	if err == errWriterRunning && !mutation.IsDisabled("a repeated completion outlasts its own reservation") {
+		// The reservation of the completion itself can be the running one. The resolution has already waited maxWriterWait for it.
+		r.Executor.Sleep(r.Executor.GetTiming().GetDeadlineWait() - maxWriterWait)
+		err = r.Executor.Execute(r.Key, buildResolution)
+	}
+	if err != nil || resolution.settlement.minTimestamp.IsZero() || r.RewriteObject == nil {
 		return err
 	}
-	// The reservation of the completion itself can be the running one. The resolution has already waited maxWriterWait for it.
-	r.Executor.Sleep(r.Executor.GetTiming().GetDeadlineWait() - maxWriterWait)
-	return r.Executor.Execute(r.Key, buildResolution)
+	// The write watermark protects the version only while five servers vote. A copy sorts above the settled change.
+	return r.RewriteObject(resolution.Result())
 }
 
 // confirmsPublication reports whether c is the resolution in settleFailedChanges.
@@ -59,7 +65,7 @@ func (c *ConditionalChange) isPublicationExposed() bool {
 	return c.base.IsLive() && version.ID.HasSameSuffix(*c.resolution.published) && c.settlement.reserved.Version.Compare(version) > 0
 }
 
-// finishConfirmation follows a prepare without a pending proposal. The published version keeps its position, so only the write watermark protects it.
+// finishConfirmation follows a prepare without a pending proposal. The published version keeps its position.
 func (c *ConditionalChange) finishConfirmation() {
 	if !c.write.origin.UsesFormat4 {
 		c.accept(nil, c.commitFence)

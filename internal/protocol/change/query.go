@@ -114,13 +114,16 @@ func RunUpdate(executor Executor, key string, options UpdateOptions) (*Update, e
 
 // NeedsContinuation reports whether err, the result of an Update, is not yet that of its request.
 func NeedsContinuation(err error) bool {
-	return err == protocol.ErrGuarded || err == protocol.ErrReplaced
+	return err == protocol.ErrGuarded || err == protocol.ErrReplaced || err == ErrFollowsUnfinished
 }
 
 // ContinueUpdate runs the further operations of an update that NeedsContinuation. It returns the last Update and the result of the request.
 func ContinueUpdate(executor Executor, key string, update *Update) (*Update, error) {
-	if update.Err() == protocol.ErrReplaced {
+	switch update.Err() {
+	case protocol.ErrReplaced:
 		return repeatUpdate(executor, key, update)
+	case ErrFollowsUnfinished:
+		return settleBeforeUpdate(executor, key, update)
 	}
 	return resolveGuard(executor, key, update)
 }

@@ -41,6 +41,8 @@ type UpdateOptions struct {
 	// version of which the last of them has seen an update reserved.
 	rereadCount       int
 	displacingVersion protocol.Version
+	// hasSettled says that an earlier Update of the request has failed with ErrFollowsUnfinished.
+	hasSettled bool
 }
 
 // Update replaces metadata of the current version. It moves no fragment bytes.
@@ -50,6 +52,7 @@ type Update struct {
 	options UpdateOptions
 	// reservations holds the Reservation.Update of the replies that precede the reservation of this Update.
 	reservations updateReservations
+	unfinished   unfinishedChanges
 	// isOverlapped is set if a reply to the commit showed a newer or an unfinished version.
 	isOverlapped bool
 	// isGuarded is set if one showed that a conditional change may depend on the metadata of the version.
@@ -108,7 +111,7 @@ func (u *Update) Init(route quorum.Route, options UpdateOptions) {
 	u.querier, u.options, u.isOverlapped, u.isGuarded = querier{}, options, false, false
 	u.closed, u.closedHolders, u.closedBallot = 0, 0, protocol.Ballot{}
 	u.Route, u.origin, u.proposedVersion, u.awaitsProposal = route, options.Origin, protocol.Version{}, false
-	u.reservations = u.reservations[:0]
+	u.reservations, u.unfinished = u.reservations[:0], u.unfinished[:0]
 	u.recordOutage(&route)
 	readOptions := read.Options{Known: options.Known, VersionOnly: true, PrecedesChange: true, NeedsWallClock: true}
 	if options.mayProposeTags() && !u.hasOutage {
@@ -138,6 +141,7 @@ func (u *Update) Start() {
 func (u *Update) HandleReply(slot protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	if !u.committing {
 		u.recordReservations(slot, reply)
+		u.unfinished.recordReply(slot, reply)
 	}
 	if u.proposal.nanos != 0 && !u.committing {
 		u.observeProposalReply(slot, tag, reply)
@@ -234,6 +238,10 @@ func (u *Update) advanceQuery() {
 	u.origin.recordServerTime(u.getTime())
 	if u.needsReread() {
 		u.end(protocol.ErrReplaced)
+		return
+	}
+	if u.followsUnfinished() {
+		u.end(ErrFollowsUnfinished)
 		return
 	}
 	state, err := u.buildState()

@@ -121,3 +121,17 @@ func TestRepeatedCompletionSucceedsAfterAnOverwrite(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedCompletionThatIsShedTwiceGetsSlowDown(t *testing.T) {
+	f := newFixture(t)
+	complete := f.prepareCompletion([]byte("data"))
+	f.requireStatus(200, complete(omitElements))
+	var readCount atomic.Int32
+	f.interceptCalls("Get", func() error {
+		if readCount.Add(1) <= 2 {
+			return object.ErrOverloaded
+		}
+		return nil
+	})
+	f.requireError(503, "SlowDown", complete(omitElements, "x-amz-mp-object-size: 4"))
+}

@@ -17,6 +17,8 @@ type executor struct {
 	request *clientRequest
 	// observeDriver, if set, sees the driver of the next Operation before that starts.
 	observeDriver func(*driver)
+	// observesNextUpdate applies the checks of the request to its next Update.
+	observesNextUpdate bool
 }
 
 func (e *executor) Execute(keyName string, build func(quorum.Route) quorum.Operation) error {
@@ -30,6 +32,10 @@ func (e *executor) Execute(keyName string, build func(quorum.Route) quorum.Opera
 		d.onReply = e.request.recordReportedVersion // An update that is repeated after a guard can find a tombstone.
 	}
 	operation, group := build(route), waitGroup{task: e.task, pendingCount: 1}
+	if _, isUpdate := operation.(*change.Update); isUpdate && e.observesNextUpdate {
+		e.observesNextUpdate = false
+		e.request.attachDriver(d)
+	}
 	d.onDone = group.markDone
 	d.start(operation)
 	group.waitForAll()
@@ -42,6 +48,9 @@ func (e *executor) observeReread(d *driver) {
 	if r := e.request; d == r.driver && d.operation.Err() == protocol.ErrReplaced {
 		r.cluster.counters.add("update: read again after a displaced reservation")
 		e.observeDriver = r.attachDriver
+	} else if d == r.driver && d.operation.Err() == change.ErrFollowsUnfinished {
+		r.cluster.counters.add("update: settled an earlier change")
+		e.observesNextUpdate = true
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/change"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // reservationLifetime exceeds the time after which every server reports a reservation as expired.
@@ -381,5 +383,23 @@ func TestProxyWithAnOldMapFencesNoSuccessorOfFormat4(t *testing.T) {
 		first := s.requireOutcome(s.beginIf(0, requestPut, s.v1), outcomeSuccess)
 		s.hideFailedChange(kind)
 		s.requireUnsettled(s.beginIf(1, requestPut, first), "all 14 servers")
+	})
+}
+
+// The disk returns during the ballot, and a read reaches only 10 restarted servers. The conditional PUT follows although its base is no longer current.
+func TestKnownIssueReturningDiskShowsAFailedPutDuringABallot(t *testing.T) {
+	runScript(t, func(s *script) {
+		failed, withMarker := s.loseOnlyMarker(requestPut)
+		commits := s.hold(s.via(1, commitsTo(span(0, 12))))
+		conditional := s.beginIf(1, requestPut, s.v1)
+		s.crashProxy(1)
+		commits.discard()
+		s.restartTenWithOldDisk(withMarker)
+		head := s.requireOutcome(s.begin(0, requestHead), outcomeSuccess)
+		s.restart(span(10, 13))
+		s.requireConvergence()
+		s.requireData(conditional)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.NotEqual(t, failed.id, head.observedData) })
+		s.key.history = nil // It is not linearizable for the same reason.
 	})
 }

@@ -70,7 +70,8 @@ func TestRetryPublishesACompletionThatAHeaderUpdateHasInvalidated(t *testing.T) 
 			s.requireOutcome(s.beginIf(1, requestPut, s.v1), outcomeSuccess)
 			s.interruptCompletion(span(0, 3))
 			s.wait(time.Minute)
-			hidden := s.hold(s.via(1, readsTo(span(0, 3))), s.via(1, commitsTo(span(0, 3))))
+			// Without its ballot, the update does not settle the completion.
+			hidden := s.hold(s.via(1, readsTo(span(0, 3))), s.via(1, commitsTo(span(0, 3))), s.via(1, preparesTo(allSlots)))
 			s.copyToSelf(true, false)
 			hidden.discard()
 			if runsRepair {

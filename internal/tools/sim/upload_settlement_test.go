@@ -72,7 +72,7 @@ func TestOldDiskReplacesNoRetriedCompletion(t *testing.T) {
 	})
 }
 
-// The guarantees allow this, because the completion began before the DELETE failed.
+// This is why a proxy sets UploadRecord.RewriteObject, which the simulator does not.
 func TestOldDiskReplacesARetriedCompletionIfNoServerVotes(t *testing.T) {
 	runUploadScript(t, func(s *script, u *upload) {
 		s.decideWithoutCommit()

@@ -62,7 +62,9 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 	if err != nil {
 		// An earlier or concurrent copy of this request may have removed the record or the parts.
 		published, readError := u.findPublished(store, digest)
-		if readError != nil && !errors.Is(err, object.ErrOverloaded) {
+		if readError != nil && errors.Is(err, object.ErrOverloaded) {
+			return attributes, err
+		} else if readError != nil {
 			return attributes, reportPossibleEffect(readError)
 		} else if published == nil {
 			return u.repeatReplaced(store, &completion, digest, u.classifyFailure(store, err))

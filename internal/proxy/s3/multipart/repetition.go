@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -57,21 +56,20 @@ func (u Upload) repeatReplaced(store object.Store, completion *Completion, diges
 	return attributes, err
 }
 
-// findReplacedID returns the ID of the oldest version with digest, since a copy of a version keeps that. If the version has been
-// dropped or deleted, it returns an ID that no version has, as a PUT does that is dropped at once. versioning may be nil.
+// findReplacedID returns the ID of the oldest version with digest, since a copy of a version keeps that. It is zero if the version has been
+// dropped or deleted, or has no ID. versioning may be nil.
 func (u Upload) findReplacedID(store object.Store, versioning *object.Versioning, digest [16]byte) (object.HistoryID, error) {
 	if versioning == nil || versioning.WritesNull {
 		return object.HistoryID{}, nil
 	}
-	created := u.ID.GetCreationTime()
-	found := object.HistoryID{Nanos: uint64(created.UnixNano()), Nonce: binary.BigEndian.Uint64(digest[:]) | 1}
+	var found object.HistoryID
 	request := history.ListRequest{
 		ListRequest: object.ListRequest{Prefix: u.Key, StartAfter: u.Key, Limit: versionPageSize},
 		AfterID:     &object.HistoryID{Nanos: math.MaxUint64},
 	}
 	for version, err := range history.ListVersions(store, request) {
 		id := version.Info.GetEnvelope().HistoryID
-		if err != nil || version.Key != u.Key || time.Unix(0, int64(id.Nanos)).Before(created.Add(-maxClockError)) {
+		if err != nil || version.Key != u.Key || time.Unix(0, int64(id.Nanos)).Before(u.ID.GetCreationTime().Add(-maxClockError)) {
 			return found, reportPossibleEffect(err)
 		} else if hasUploadDigest(version.Info, digest) {
 			found = id
