@@ -17,6 +17,7 @@ func printCatalogLoss(s *operatorSession, loss *operator.CatalogLoss) {
 	}
 	fmt.Fprintf(s.errorOutput, "The restored control plane cannot replay the catalog's log: %s\n"+
 		"Its lost entries will be skipped, which can undo changes of buckets and revive revoked keys, and all lifecycle rules will be removed.\n"+
+		"Each bucket that has ever been versioned will keep every version.\n"+
 		"Start every stopped proxy first, because its cache may have those changes.\n", loss.ReplayError)
 }
 
@@ -29,7 +30,7 @@ func (s *operatorSession) replaceHiddenRecords(ctx context.Context, store object
 	}
 	loss.Catalog = skipped
 	fmt.Fprintf(s.errorOutput, "Skipped the entries %v of the catalog's log, and any after %d that only the lost disks knew of.\n"+
-		"Check `ecstore key list` and the buckets, repeat the missing revocations and changes, set the lifecycle rules again, and take a backup.\n", skipped.SkippedEntries, skipped.LastSequence)
+		"Check `ecstore key list` and the buckets, repeat the missing revocations and changes, set the lifecycle rules, suspensions and history intervals again, and take a backup.\n", skipped.SkippedEntries, skipped.LastSequence)
 	if replaceError != nil {
 		return replaceError
 	}

@@ -58,13 +58,14 @@ func (s *operatorSession) useRemainingServers(ctx context.Context, silent []prot
 		node.Peer = closedClient.GetPeer(uint32(id), node.Peer.Address())
 	}
 	store := proxy.New(proxy.Config{Cluster: cluster, Now: time.Now, Logger: slog.Default()})
-	return use(verifyingStore{operatorStore{store, mapCache}, store})
+	return use(verifyingStore{operatorStore{store, mapCache}, store, store})
 }
 
-// verifyingStore adds operator.RefusalVerifier to an operatorStore.
+// verifyingStore adds operator.RefusalVerifier and operator.EntryRepairer to an operatorStore.
 type verifyingStore struct {
 	operatorStore
 	operator.RefusalVerifier
+	operator.EntryRepairer
 }
 
 func newListUnreadableCommand() *cobra.Command {

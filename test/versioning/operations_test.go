@@ -67,33 +67,48 @@ func TestFeedUsageAndMovesCoverVersions(t *testing.T) {
 	waitForUsage(usage.Bucket{Objects: 1, Bytes: smallSize, Versions: 1, VersionBytes: largeSize})
 }
 
+// loseDisks returns once the loss of the disks of servers is accepted.
+func (h *harness) loseDisks(servers ...string) {
+	h.wipeDisks(servers...)
+	h.WaitUntil("the loss is accepted", func() bool {
+		_, _ = h.TryCommand("repair", "status", "--wait") // It ends with an error once repair is blocked.
+		_, err := h.TryCommand("repair", "accept-loss", "--yes")
+		return err == nil
+	})
+}
+
+type lostVersion struct {
+	Key       string `json:"key"`
+	VersionID string `json:"version_id"`
+}
+
+// listLostVersions returns the lines of the first complete run of `object list-unreadable`.
+func (h *harness) listLostVersions() (lines []lostVersion) {
+	h.WaitUntil("the lost versions are listed", func() bool {
+		output, err := h.TryCommand("object", "list-unreadable", "--json")
+		lines = nil
+		for text := range strings.Lines(output) {
+			var line lostVersion
+			if json.Unmarshal([]byte(text), &line) == nil {
+				lines = append(lines, line)
+			}
+		}
+		return err == nil
+	})
+	return lines
+}
+
 func TestLostVersionsAreListedAndCanBeDeleted(t *testing.T) {
 	h := startHarness(t)
 	// An object above 640 KiB has no whole copy, which could survive.
 	content := strings.Repeat("x", 1<<20)
 	expected := []string{h.putVersion("deleted", content), h.putVersion("deleted", content), h.putVersion("discarded", content)}
 	h.waitForRepair()
-	h.wipeDisks(h.servers[:6]...)
-	h.WaitUntil("the loss is accepted", func() bool {
-		_, _ = h.TryCommand("repair", "status", "--wait") // It ends with an error once repair is blocked.
-		_, err := h.TryCommand("repair", "accept-loss", "--yes")
-		return err == nil
-	})
-
+	h.loseDisks(h.servers[:6]...)
 	var lostIDs []string
-	h.WaitUntil("the lost versions are listed", func() bool {
-		output, err := h.TryCommand("object", "list-unreadable", "--json")
-		lostIDs = nil
-		for text := range strings.Lines(output) {
-			var line struct {
-				VersionID string `json:"version_id"`
-			}
-			if json.Unmarshal([]byte(text), &line) == nil {
-				lostIDs = append(lostIDs, line.VersionID)
-			}
-		}
-		return err == nil
-	})
+	for _, line := range h.listLostVersions() {
+		lostIDs = append(lostIDs, line.VersionID)
+	}
 	require.ElementsMatch(t, expected, lostIDs)
 	_, err := h.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String("deleted"), Body: strings.NewReader("new")})
 	require.ErrorContains(t, err, "delete that version by its ID")
@@ -105,4 +120,37 @@ func TestLostVersionsAreListedAndCanBeDeleted(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{*marker.VersionId, h.putVersion("deleted", "new"), h.putVersion("discarded", "new")}, h.listVersionIDs())
 	require.NotContains(t, h.RunCommand("object", "list-unreadable"), "key=")
+}
+
+func TestRunbookForLossesKeepsTheSurvivingVersions(t *testing.T) {
+	h := startHarness(t)
+	// Only a head has a whole copy, so the entries of these tiles are lost, and most of the tiles are not.
+	const tileCount = 24
+	content, ids := strings.Repeat("x", 20_000), map[string]string{}
+	for index := range tileCount {
+		key := fmt.Sprint("undone-", index)
+		ids[key] = h.putVersion(key, content)
+		h.deleteVersion(key, new(h.putVersion(key, "bad render")))
+		h.deleteVersion(fmt.Sprint("marker-", index), nil)
+	}
+	h.waitForRepair()
+	h.loseDisks(h.servers[:5]...)
+	for _, line := range h.listLostVersions() {
+		require.Contains(t, ids, line.Key)
+		ids[line.Key] = ""
+		h.deleteVersion(line.Key, &line.VersionID)
+	}
+	h.waitForRepair()
+	survivorCount := 0
+	for key, id := range ids {
+		if id == "" {
+			continue
+		}
+		survivorCount++
+		h.putVersion(key, "next render")
+		_, actual, err := readBody(t.Context(), h.s3, key, id)
+		require.NoError(t, err)
+		require.Equal(t, content, actual)
+	}
+	require.Positive(t, survivorCount)
 }

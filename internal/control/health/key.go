@@ -49,7 +49,8 @@ func AssessKey(reports []KeyReport) (condition KeyCondition) {
 			inventory.AddSource(0, report.ScanEntry)
 		}
 		condition.FragmentCount = max(condition.FragmentCount, inventory.CountFragments())
-		if isCurrent && (!candidate.State.IsLive() || inventory.CountFragments() >= protocol.DataFragmentCount) {
+		// Repair rebuilds a committed, empty object from its marker.
+		if isCurrent && (!candidate.State.IsLive() || candidate.State.Marker.Size == 0 && version == confirmed.Version || inventory.CountFragments() >= protocol.DataFragmentCount) {
 			condition.IsReadable = true
 			break
 		}

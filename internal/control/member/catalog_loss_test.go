@@ -97,6 +97,31 @@ func (c *lossTest) requireSkippedEntries(expected ...mirror.SequenceRange) {
 	c.requireLogMatchesCatalog()
 }
 
+func TestSkippedEntriesLeaveNoBucketWithOutdatedVersioning(t *testing.T) {
+	c := startLossTest(t)
+	c.insertBucket(catalog.Bucket{Name: "plain"})
+	c.insertBucket(catalog.Bucket{Name: "suspended", Versioning: catalog.Versioning{Status: catalog.VersioningSuspended}})
+	c.insertBucket(catalog.Bucket{Name: "interval", Versioning: catalog.Versioning{Status: catalog.VersioningEnabled, IntervalSeconds: 60}})
+	c.backup, c.backupSequence = c.takeBackup(), c.readContents().LogSequence
+	// The bucket "tiles" has the record that a lost PutBucketVersioning has written.
+	_, err := c.Store.Put(object.PutRequest{
+		Key: object.FormatExpiryKey(c.readContents().Buckets["tiles"].FormatKey("")), Body: strings.NewReader(""),
+		Finish: func(uint64) (string, error) { return "", nil },
+	})
+	require.NoError(t, err)
+	require.NoError(t, c.RevokeAccessKey(t.Context(), c.Log, c.accessKey.ID))
+	c.failEntries(protocol.ErrUncommitted, 1)
+	c.restoreBackup(c.backup)
+	c.requireSkippedEntries(mirror.SequenceRange{First: c.backupSequence + 1, Last: c.backupSequence + 1})
+	for name, bucket := range c.readContents().Buckets {
+		expected := catalog.Versioning{Status: catalog.VersioningEnabled}
+		if name == "plain" {
+			expected = catalog.Versioning{}
+		}
+		require.Equal(t, expected, bucket.Versioning, name)
+	}
+}
+
 func TestForcedResumeSkipsNoEntry(t *testing.T) {
 	c, ctx := startLossTest(t), t.Context()
 	require.NoError(t, c.RevokeAccessKey(ctx, c.Log, c.accessKey.ID))

@@ -86,6 +86,9 @@ func (o *Operator) skipLostEntries(ctx context.Context, store object.Store, log 
 	lacksSnapshot := log.CheckSnapshotLoss(contents.LogSequence) != nil
 	if isHeld || hasLostRecord || lacksSnapshot || len(skipped) > 0 || lacksOldRecords {
 		removeLifecycles(contents)
+		if err := enableVersioning(ctx, store, contents); err != nil {
+			return fmt.Errorf("no entry of the catalog's log was skipped: %w", err)
+		}
 		accepted := CatalogLoss{ReplayError: loss.Catalog.ReplayError, IsAccepted: true, SkippedEntries: skipped, LastSequence: contents.LogSequence}
 		if err := o.recordSkippedEntries(ctx, &accepted); err != nil {
 			return err
@@ -159,4 +162,40 @@ func removeLifecycles(contents catalog.Contents) {
 			contents.Buckets[name] = &changed
 		}
 	}
+}
+
+// enableVersioning makes each bucket that has ever been versioned keep every version, because a lost change may have enabled that.
+func enableVersioning(ctx context.Context, store object.Store, contents catalog.Contents) error {
+	keepsAll := catalog.Versioning{Status: catalog.VersioningEnabled}
+	for name, bucket := range contents.Buckets {
+		isVersioned, err := hasBeenVersioned(ctx, store, bucket)
+		if err != nil {
+			return fmt.Errorf("find out whether bucket %q is versioned: %w", name, err)
+		}
+		if isVersioned && bucket.Versioning != keepsAll {
+			slog.Warn("enabling versioning without a history interval, because the setting may be outdated", "bucket", name,
+				"status", bucket.Versioning.Status, "interval_seconds", bucket.Versioning.IntervalSeconds)
+			changed := *bucket
+			changed.Versioning, changed.ConfigurationVersion = keepsAll, bucket.ConfigurationVersion+1
+			contents.Buckets[name] = &changed
+		}
+	}
+	return nil
+}
+
+// hasBeenVersioned looks for the record of expiry, which only a versioned bucket has. Its marker outlasts the loss of its fragments.
+func hasBeenVersioned(ctx context.Context, store object.Store, bucket *catalog.Bucket) (bool, error) {
+	if bucket.IsVersioned() {
+		return true, nil
+	}
+	key := object.FormatExpiryKey(bucket.FormatKey(""))
+	_, err := store.Get(object.GetRequest{Key: key, MetadataOnly: true})
+	if err == nil || errors.Is(err, object.ErrNotFound) {
+		return err == nil, nil
+	}
+	// A read fails for good only if some server has a marker.
+	if isReadable, checkErr := CheckReadable(ctx, store, key); isReadable || checkErr != nil {
+		return false, err
+	}
+	return true, nil
 }

@@ -58,6 +58,8 @@ type Loss struct {
 	// Catalog is set by FindCatalogLoss.
 	Catalog *CatalogLoss `json:"catalog,omitempty"`
 
+	// entryKeys holds the unreadable entries that their heads may replace. Their repair gives up nothing, and needs no confirmation.
+	entryKeys []string
 	// passedComparisons lets checkMarkers scan a partition again only if its servers have changed.
 	passedComparisons map[protocol.PartitionID]markerComparison
 	// silentIDs identifies the SilentServers that the map has to mark. The name of a removed server can be used again.
@@ -94,6 +96,9 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 			isBlocked, unreadableCount = isBlocked || !key.HasQuorum && hasCaughtUp, unreadableCount+1
 			if _, _, isObject := catalog.ParseKey(key.Key); !isObject && !object.IsEntryKey(key.Key) && (isBlocked || hasCaughtUp) && key.FragmentCount < protocol.DataFragmentCount {
 				loss.HiddenKeys = append(loss.HiddenKeys, key.Key)
+			}
+			if key.IsCopyOfHead {
+				loss.entryKeys = append(loss.entryKeys, key.Key)
 			}
 			return true
 		}, func(key string) { dependentKeys = append(dependentKeys, key) })
@@ -197,10 +202,11 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 	}
 }
 
-// ReplaceHiddenRecords follows AcceptLoss. It restarts the change feeds, and writes the lost records of the catalog again from etcd.
+// ReplaceHiddenRecords follows AcceptLoss. It restarts the change feeds, writes the lost records of the catalog again from etcd, and
+// the lost entries of current versions from their heads.
 // It leaves those that store can read, which it could not try while their partitions had no quorum.
 func (o *Operator) ReplaceHiddenRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {
-	return errors.Join(o.restartFeeds(ctx, store, loss), o.replaceCatalogRecords(ctx, store, log, loss))
+	return errors.Join(o.restartFeeds(ctx, store, loss), o.replaceCatalogRecords(ctx, store, log, loss), repairEntries(ctx, store, loss.entryKeys))
 }
 
 func (o *Operator) replaceCatalogRecords(ctx context.Context, store object.Store, log *mirror.Log, loss *Loss) error {

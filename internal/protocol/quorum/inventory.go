@@ -165,10 +165,10 @@ func (f *KeyInventory) CountFragments() int {
 }
 
 // MayBeReadable reports whether reading the stored bytes can yield a live target of key. No report shows which chunks of a
-// damaged fragment are intact, or whether a fragment of the copy slot is a whole copy, so only the attempt proves it.
+// damaged fragment are intact, or whether a fragment of the copy slot is a whole copy, so only the attempt proves it. An empty object needs only its marker.
 func (f *KeyInventory) MayBeReadable(key string) bool {
 	stored := f.findReachable(f.Target.ID.Version.ID, (*protocol.ScanEntry).FindStored)
-	return stored.Count() >= protocol.DataFragmentCount || f.Target.Marker.AllowsCopy() && stored.Contains(protocol.GetCopySlot(key))
+	return stored.Count() >= protocol.DataFragmentCount || f.Target.Marker.Size == 0 || f.Target.Marker.AllowsCopy() && stored.Contains(protocol.GetCopySlot(key))
 }
 
 // IsComplete reports whether all slots hold the target, each with its home fragment.

@@ -101,6 +101,14 @@ func TestVersioningConfiguration(t *testing.T) {
 	require.Equal(t, "3600", configuration.Header.Get("x-ecstore-history-interval"))
 }
 
+func TestVersionedBucketHasARecordBeforeItsFirstVersion(t *testing.T) {
+	f, store := newVersioningFixture(t)
+	f.requireStatus(200, f.sendVersioning("Enabled"))
+	page, err := store.List(object.ListRequest{Prefix: object.ExpiryKeyPrefix, Limit: 10})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+}
+
 func TestVersionsAreReadTaggedAndDeletedByID(t *testing.T) {
 	f, _ := newVersioningFixture(t)
 	f.changeKey("PUT", "a", "1", "x-amz-tagging: t=old", "x-amz-meta-m: old")
@@ -206,7 +214,7 @@ func TestDeleteMarkers(t *testing.T) {
 
 	recordCount, err := s3.CollectOrphans(t.Context(), store, f.catalog)
 	require.NoError(t, err)
-	require.Equal(t, 4, recordCount)
+	require.Equal(t, 5, recordCount, "four deletion records, and the record of expiry")
 }
 
 func TestListingOfVersionsAtEveryPageSize(t *testing.T) {

@@ -43,7 +43,8 @@ func (w *worker) runRebuilds(ctx context.Context, assignment *protocol.Assignmen
 		r := &rebuilder{ctx: ctx, worker: w, Rebuild: &rebuilds[i], assignment: assignment, layout: erasure.NewLayout(rebuilds[i].State.Marker)}
 		rebuilders = append(rebuilders, r)
 	}
-	for pending := slices.Clone(rebuilders); len(pending) > 0; {
+	storeEmptyFragments(rebuilders)
+	for pending := slices.DeleteFunc(slices.Clone(rebuilders), (*rebuilder).hasEnded); len(pending) > 0; {
 		w.runBatches(groupBatches(pending), true)
 		pending = slices.DeleteFunc(pending, func(r *rebuilder) bool { return !r.advanceCopySource() })
 	}
