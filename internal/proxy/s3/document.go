@@ -112,7 +112,12 @@ func (r *request) sendXML(status int, root xml.Name, document any) error {
 		if !r.IsSendingChunks() {
 			io.WriteString(body, xml.Header) // A write within MaxUnbudgetedDocument cannot fail.
 		}
-		return xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: root})
+		// Below a name with a Space, encoding/xml would give each element with an XMLName the empty namespace.
+		start := xml.StartElement{Name: xml.Name{Local: root.Local}}
+		if root.Space != "" {
+			start.Attr = []xml.Attr{{Name: xml.Name{Local: "xmlns"}, Value: root.Space}}
+		}
+		return xml.NewEncoder(body).EncodeElement(document, start)
 	})
 }
 

@@ -147,6 +147,7 @@ func (f *fixture) sendRequest(request *http.Request) response {
 	defer result.Body.Close()
 	body, err := io.ReadAll(result.Body)
 	require.NoError(f, err)
+	require.NotContains(f, string(body), ` xmlns=""`, "an element has left the namespace of its document")
 	return response{result, string(body)}
 }
 

@@ -21,6 +21,21 @@ const (
 	maxMetadataConcurrency = 16
 )
 
+// listedMetadata holds the elements that metadata=true adds to an object or a version.
+type listedMetadata struct {
+	UserMetadata *metadataElement
+	UserTags     string `xml:",omitempty"`
+}
+
+// parseMetadataParameter lowers the limit of l if the request has metadata=true.
+func (r *request) parseMetadataParameter(l *listing) (hasMetadata bool) {
+	hasMetadata = strings.EqualFold(r.query.Get("metadata"), "true")
+	if hasMetadata {
+		l.limit = min(l.limit, maxMetadataPageSize)
+	}
+	return hasMetadata
+}
+
 type metadataElement struct {
 	Headers []namedElement `xml:",any"`
 }
@@ -54,13 +69,54 @@ func (s *Server) readTags(entries []object.ListEntry) ([]bool, error) {
 	return isDeleted, group.Wait()
 }
 
-// addListedMetadata adds the headers and tags of v, as far as the caller may read them.
-func (s *Server) addListedMetadata(r *request, element *objectElement, key string, v *version) {
-	if s.isAllowed(r.caller, r.bucket, policy.GetObjectTagging, key) {
+// addVersionMetadata reads each of elements that is an object, and returns them without those that were deleted meanwhile.
+func (s *Server) addVersionMetadata(r *request, elements []versionElement) ([]versionElement, error) {
+	infos := make([]*object.Info, len(elements))
+	var group errgroup.Group
+	group.SetLimit(maxMetadataConcurrency)
+	for index, element := range elements {
+		if element.Size == nil {
+			continue
+		}
+		group.Go(func() error {
+			result, err := s.readVersion(object.GetRequest{Key: r.bucket.FormatKey(element.plainKey), MetadataOnly: true}, &element.id)
+			if errors.Is(err, object.ErrNotFound) {
+				return nil
+			}
+			infos[index] = &result.Info
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	remaining := elements[:0]
+	for index, element := range elements {
+		if infos[index] != nil {
+			listed, err := decodeVersion(infos[index])
+			if err != nil {
+				return nil, err
+			}
+			element.listedMetadata = s.describeMetadata(r, element.plainKey, &listed, !element.IsLatest)
+		}
+		if infos[index] != nil || element.Size == nil {
+			remaining = append(remaining, element)
+		}
+	}
+	return remaining, nil
+}
+
+// describeMetadata returns the headers and tags of v, as far as the caller may read them.
+func (s *Server) describeMetadata(r *request, key string, v *version, isNoncurrent bool) (element listedMetadata) {
+	tagAction := policy.GetObjectTagging
+	if isNoncurrent {
+		tagAction = policy.GetObjectVersionTagging
+	}
+	if s.isAllowed(r.caller, r.bucket, tagAction, key) {
 		element.UserTags = v.tags.Query
 	}
-	if !s.isAllowed(r.caller, r.bucket, policy.GetObject, key) {
-		return
+	if !s.isAllowed(r.caller, r.bucket, getReadAction(isNoncurrent), key) {
+		return element
 	}
 	element.UserMetadata = new(metadataElement)
 	for line := range strings.Lines(v.headers.Lines) {
@@ -68,6 +124,7 @@ func (s *Server) addListedMetadata(r *request, element *objectElement, key strin
 			element.UserMetadata.Headers = append(element.UserMetadata.Headers, namedElement{xml.Name{Local: http.CanonicalHeaderKey(name)}, encodeListedValue(value)})
 		}
 	}
+	return element
 }
 
 // encodeListedValue returns value, or its bytes as an RFC 2047 encoded word if encoding/xml would replace some by U+FFFD.

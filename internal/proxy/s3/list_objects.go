@@ -120,8 +120,7 @@ type objectElement struct {
 	Size               int64
 	StorageClass       string
 	Owner              *ownerElement
-	UserMetadata       *metadataElement
-	UserTags           string `xml:",omitempty"`
+	listedMetadata
 }
 
 // objectPage is one page of objects.
@@ -147,10 +146,7 @@ func (l *listing) explainFailure(err error) error {
 func (s *Server) listPage(r *request, l *listing, template objectElement) (page objectPage, err error) {
 	var stored object.ListPage
 	var isDeleted []bool
-	hasMetadata := strings.EqualFold(r.query.Get("metadata"), "true")
-	if hasMetadata {
-		l.limit = min(l.limit, maxMetadataPageSize)
-	}
+	hasMetadata := r.parseMetadataParameter(l)
 	if l.limit > 0 {
 		request := l.getStoreRequest()
 		// A marker within a common prefix would exclude the remainder of that.
@@ -191,7 +187,7 @@ func (s *Server) listPage(r *request, l *listing, template objectElement) (page 
 		template.LastModified, template.ETag = formatXMLTime(listed.headers.LastModified), listed.attributes.FormatETag()
 		page.objects = append(page.objects, template)
 		if hasMetadata {
-			s.addListedMetadata(r, &page.objects[len(page.objects)-1], key, &listed)
+			page.objects[len(page.objects)-1].listedMetadata = s.describeMetadata(r, key, &listed, false)
 		}
 	}
 	return page, nil

@@ -217,6 +217,22 @@ func TestDeleteMarkers(t *testing.T) {
 	require.Equal(t, 5, recordCount, "four deletion records, and the record of expiry")
 }
 
+func TestListingOfVersionsHasTheMetadataThatItsCallerMayRead(t *testing.T) {
+	f := newDatesFixture(t)
+	for _, render := range []string{"old", "new"} {
+		f.changeKey("PUT", "a", "tile", "x-amz-tagging: render="+render, "x-amz-meta-render: "+render)
+	}
+	f.changeKey("DELETE", "b", "")
+	const target = "/tiles?versions&metadata=true"
+	require.Equal(t, "a:4* a:4 b:marker*", f.listVersions("&metadata=true", 2))
+	require.Regexp(t, "Render>new<.*<UserTags>render=new<.*Render>old<.*<UserTags>render=old<", f.sendSigned("GET", target, "").body)
+	require.NotContains(t, f.sendSigned("GET", "/tiles?versions", "").body, "<User")
+	session := f.assumeRole(adminKey, formatStatement("Allow", "s3:*", "*"), formatStatement("Deny", "s3:GetObjectVersion*", "*"))
+	listing := f.requireStatus(200, f.sendAs(session, "GET", target, "")).body
+	require.Regexp(t, "Render>new<.*<UserTags>render=new<", listing)
+	require.NotRegexp(t, "[>=]old<", listing)
+}
+
 func TestListingOfVersionsAtEveryPageSize(t *testing.T) {
 	f := newVersionedFixture(t)
 	for _, key := range []string{"a", "a/1", "a0", "b/gone", "c"} {
