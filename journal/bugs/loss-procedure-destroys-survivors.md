@@ -8,6 +8,7 @@ Testers (models) found each of these by following "More than four losses".
 | It called 12 of 12 intact objects lost while five disks failed their reads | A read error marks a fragment as damaged, and a damaged fragment counted as missing | A damaged fragment may recover until its server is removed | `TestDamagedFragmentsCountAsLostOnlyOnRemovedServers` |
 | The health stayed `unavailable` with an empty list | Repair needed 10 fragments of a delete marker, whose 404 the list took for success | Repair builds the fragments of a committed, empty object from its marker | `TestMarkerRebuildsFiveLostFragmentsOfAnEmptyObject`, `TestEmptyObjectWithAMarkerIsNotLost` |
 | After skipped entries of the catalog's log, PUTs destroyed 19 of 55 versions | The skipped entries had enabled versioning | `accept-loss` enables it in each bucket that is versioned or has a record of expiry, which PutBucketVersioning now creates | `TestSkippedEntriesLeaveNoBucketWithOutdatedVersioning` |
+| By the code only: a lost object of a deleted bucket was listed under the name of its successor | The list has no bucket IDs | The command omits it until the proxies have collected it | `TestObjectOfADeletedBucketIsNotListedUnderItsSuccessor` |
 
 ## Options
 

@@ -34,4 +34,4 @@ Earlier releases did not mark their postdated IDs, so a restore to a time among 
 
 ## Tests
 
-`internal/proxy/s3/version_dates_test.go`.
+`internal/proxy/s3/version_dates_test.go`, and `TestVersionBesideAnUnfinishedWriteIsNotBackdated`.

@@ -89,6 +89,17 @@ func (s *partitionScanner) assessSecondKey(ctx context.Context, key *UnreadableK
 	})
 }
 
+// describeOrphan returns a RecoveryStep if storeKey is from a deleted bucket whose name is in use again. A deletion by that
+// name would remove an object of the new bucket.
+func describeOrphan(contents catalog.Contents, storeKey string) string {
+	headKey := object.GetPlacementKey(storeKey)
+	name, key, isObject := catalog.ParseKey(headKey)
+	if bucket := contents.Buckets[name]; isObject && bucket != nil && bucket.FormatKey(key) != headKey {
+		return fmt.Sprintf("an object is from an earlier bucket with the name %s: wait for the proxies to collect it", name)
+	}
+	return ""
+}
+
 // EntryRepairer is implemented by an object.Store that can write the lost entry of a current version again.
 type EntryRepairer interface {
 	RepairEntry(headKey string, id protocol.HistoryID) error

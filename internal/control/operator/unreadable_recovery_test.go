@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/controltest"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
@@ -110,4 +111,12 @@ func TestVersionIsLostOnlyWithBothOfItsKeys(t *testing.T) {
 
 func TestEmptyObjectWithAMarkerIsNotLost(t *testing.T) {
 	require.Empty(t, findRecoverySteps(t, map[string]storedKey{"tiles/empty": {intactCount: 9}}, 0))
+}
+
+func TestObjectOfADeletedBucketIsNotListedUnderItsSuccessor(t *testing.T) {
+	contents := catalog.Contents{Buckets: map[string]*catalog.Bucket{"tiles": {Name: "tiles", ID: "NEW"}}}
+	for storeKey, isOmitted := range map[string]bool{"tiles:NEW/a": false, "tiles:OLD/a": true, "tiles/a": true, "other:OLD/a": false} {
+		require.Equal(t, isOmitted, describeOrphan(contents, storeKey) != "", storeKey)
+		require.Equal(t, isOmitted, describeOrphan(contents, object.FormatEntryKey(storeKey, protocol.HistoryID{})) != "", storeKey)
+	}
 }

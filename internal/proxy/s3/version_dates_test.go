@@ -71,6 +71,7 @@ func (f *datesFixture) prepareRestore(client *awss3.Client, target time.Time) *r
 
 func TestConcurrentVersionsHaveRisingDates(t *testing.T) {
 	f := newDatesFixture(t)
+	f.changeKey("PUT", "a", "good")
 	var writers sync.WaitGroup
 	for range 3 {
 		writers.Go(func() {
