@@ -44,7 +44,7 @@ func (h *History) chooseIDWithoutHead() (protocol.HistoryID, error) {
 	}
 	id := protocol.HistoryID{Nanos: wallNanos, Nonce: h.Keys.GenerateNonce() | 1}
 	err = h.visitEntries(maxID, func(newest *object.Info) bool {
-		id.Nanos = max(wallNanos, getListedID(newest).Nanos+1)
+		id.Nanos = chooseIDNanos(getListedID(newest), wallNanos)
 		return false
 	})
 	return id, err
