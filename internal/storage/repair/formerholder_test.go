@@ -90,7 +90,7 @@ func listReadableFragments(t require.TestingT, s *testServer, key string) []prot
 	return s.server.GetStore().AppendFragments(nil, key, &state, state.State.ID.Version.ID)
 }
 
-// countUnrebuildableKeys returns the number of objects of which servers have neither 10 indexes nor the whole copy.
+// countUnrebuildableKeys returns the number of non-empty objects of which servers have neither 10 indexes nor the whole copy.
 func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount int) {
 	for key := range c.objects {
 		var indexes protocol.SlotSet
@@ -102,7 +102,7 @@ func (c *testCluster) countUnrebuildableKeys(servers []*testServer) (keyCount in
 				}
 			}
 		}
-		if indexes.Count() < protocol.DataFragmentCount {
+		if indexes.Count() < protocol.DataFragmentCount && len(c.objects[key]) > 0 {
 			keyCount++
 		}
 	}
