@@ -41,4 +41,4 @@ A first form took the age of a reservation from its timestamp alone. After a ste
 A retry that has settled a change now replaces its object by a conditional copy, which sorts above that change. It inherits the tags, and links the fragments of a large object. The change feed reports it as another write.
 
 **Tests.** `update_settlement_test.go` in the simulator has a mutant for each rule. `TestRepeatedCompletionMovesItsObjectAboveAFailedDelete` covers the copy, which the simulator does not model.
-`TestRetryPublishesACompletionThatAHeaderUpdateHasInvalidated` now withholds the ballot of its update, which would otherwise remove the state that it tests.
+`TestRetryPublishesACompletionThatAHeaderUpdateHasInvalidated` now withholds the ballot of its update, which would otherwise remove the state that it tests. `TestOpenPromiseIsClosedDuringTagUpdates` sets the clocks back for the same reason.

@@ -66,6 +66,7 @@ func TestOpenPromiseIsClosedDuringTagUpdates(t *testing.T) {
 	runScript(t, func(s *script) {
 		abandoned := s.abandonProposal(requestPut, s.v1, 0, 0)
 		require.Equal(s.t, allSlots, s.findOpenBallots())
+		s.stepServerClocks(-time.Hour) // The updates then take the ballot for a running one, and leave it to repair.
 		s.enableRepair()
 		s.retagUntil("the ballot is closed and its fragments are collected", func() bool {
 			return s.findOpenBallots()|s.findFragments(abandoned) == 0
