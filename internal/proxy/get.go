@@ -136,7 +136,7 @@ func (p *Proxy) finishRead(call *readCall, request *object.GetRequest, streak *o
 			p.cache.validate(request.Key, call.entry, state)
 		}
 		if request.NeedsStateID {
-			result.StateID = new(state.ID)
+			result.StateID, result.HasLocalTags = new(state.ID), p.hasLocalTags(request.Key, &state.ID)
 		}
 		if !state.IsLive() {
 			err = protocol.ErrNotFound

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"math/rand/v2"
 	"sync"
 
 	"ecstore/internal/coordinator"
@@ -40,7 +39,7 @@ func (p *Proxy) executeTagUpdate(key, tags string, client object.Client) error {
 	defer call.run.Release()
 	call.run.Recycler = call
 	call.update.Init(call.run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeUpdate), change.UpdateOptions{
-		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: rand.Uint64(),
+		Origin: p.getOrigin(client), Register: protocol.RegisterTags, Value: tags, Known: entry.getState(), Writer: p.generateTagWriter(key),
 	})
 	update, err := &call.update, call.run.Execute(&call.update)
 	if change.NeedsContinuation(err) {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/base/fault"
-	"ecstore/internal/protocol/stamp"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/tools/devcluster/devclustertest"
 )
@@ -88,18 +87,27 @@ func testPromotionEnablesNoOutdatedRule(r *replication) {
 	require.ErrorContains(t, err, "NoSuchLifecycleConfiguration")
 }
 
-// A former primary whose clocks are ahead has such tags after an update of its own.
-func testTagsReplaceLaterOnesOfTheReplica(r *replication) {
-	t := r.source.t
-	r.source.putObject("tile", "first")
-	r.catchUp()
-	local := r.source.readStamp("tile")
-	local.Tags.SetNanos(uint64(time.Now().Add(time.Hour).UnixNano()))
-	response := r.destination.sendToTarget(r.destination.getCredentials(), http.MethodPut, "/tile?tagging&"+stamp.WriteParameter+"="+local.String(), "<Tagging><TagSet></TagSet></Tagging>")
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	r.source.putTag("tile", "infrared")
-	r.catchUp()
-	r.requireEqualObjects()
+// A former primary whose clocks are ahead has such tags.
+func TestTagsReplaceLaterOnesOfAClientOfTheReplica(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "8"}})
+	plain, versioned := newHarness(t, cluster, "plain"), newHarness(t, cluster, "versioned")
+	versioned.enableVersioning()
+	source := newHarness(t, cluster, "source")
+	source.putObject("tile", "first")
+	for _, destination := range []*harness{plain, versioned} {
+		newReplication(source, destination).catchUp()
+	}
+	source.setClockSkew(10 * time.Minute)
+	plain.putTag("tile", "local")
+	versioned.putTag("tile", "local")
+	source.setClockSkew(0)
+	source.putTag("tile", "infrared")
+	for _, destination := range []*harness{plain, versioned} {
+		r := newReplication(source, destination)
+		r.catchUp()
+		r.requireEqualObjects()
+	}
 }
 
 func (h *harness) setClockSkew(skew time.Duration) {

@@ -99,6 +99,26 @@ func testRestoreFromABackup(r *replication) {
 	}
 }
 
+func testCopyKeepsTagsThatTheSourceHasLost(r *replication) {
+	t := r.source.t
+	r.source.putObject("tile", "first")
+	r.source.putTag("tile", "old")
+	r.requireCopy(`^1 copied`)
+	lost := r.source.readStamp("tile")
+	lost.Tags.SetNanos(lost.Tags.Nanos() + 1)
+	response := r.destination.sendToTarget(r.destination.getCredentials(), http.MethodPut, "/tile?tagging&"+stamp.WriteParameter+"="+lost.String(),
+		"<Tagging><TagSet><Tag><Key>style</Key><Value>lost</Value></Tag></TagSet></Tagging>")
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	expected := r.destination.readObjects()
+	r.requireCopyFailure("the destination has a newer state")
+	r.requireRefusal("except for 1 keys that keep failing", "--overwrite")
+	newReplication(r.destination, r.source).requireCopy(`(?m)^1 copied`)
+	require.Equal(t, expected, r.source.readObjects())
+	r.source.putTag("tile", "new")
+	r.catchUp()
+	r.requireEqualObjects()
+}
+
 // The relay answers as a source that has lost its keys, or has reclaimed their tombstones.
 func testOnlyARemovalEventDeletesAKeyWithoutARecord(r *replication) {
 	source, t := r.source, r.source.t
@@ -159,8 +179,9 @@ func TestRestoreAndRepairOfLostVersions(t *testing.T) {
 	expected := outgoing.source.readObjects()
 	damaged.RunCommand("repair", "status", "--wait")
 	// The servers are killed before they have stored the confirmation of this write, so its key usually fails HEAD and listings too.
+	// Up to four survivors also have the fragment of a slow server, which leaves five survivors with at most nine.
 	outgoing.source.putObject("overwritten", content+"lost")
-	outgoing.source.loseDisks(5)
+	outgoing.source.loseDisks(9)
 
 	newReplication(outgoing.destination, outgoing.source).requireCopy(`^3 copied`, "--only-lost")
 	require.True(t, maps.Equal(expected, outgoing.source.readObjects()), "an object that has lost only its bytes keeps its tags")

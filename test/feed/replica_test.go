@@ -34,7 +34,7 @@ func TestReplication(t *testing.T) {
 		"empty-destination":    func(r *replication) { r.checkDelayedWriteAfterFirstCopy(false) },
 		"nonempty-destination": func(r *replication) { r.checkDelayedWriteAfterFirstCopy(true) },
 		"restore-replica":      testRestoreFromTheReplica, "restore-backup": testRestoreFromABackup, "no-record": testOnlyARemovalEventDeletesAKeyWithoutARecord,
-		"later-comparison": testDeletionFlagEndsWithLostEvents, "local-tags": testTagsReplaceLaterOnesOfTheReplica, "failback-expiry": testFailbackStopsExpiryFirst,
+		"later-comparison": testDeletionFlagEndsWithLostEvents, "lost-tags": testCopyKeepsTagsThatTheSourceHasLost, "failback-expiry": testFailbackStopsExpiryFirst,
 		"outdated-rules": testPromotionEnablesNoOutdatedRule, "earlier-release": testCheckpointThatAwaitsARepetitionComparesAllKeys,
 	} {
 		t.Run(name, func(t *testing.T) {

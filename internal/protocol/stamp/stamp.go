@@ -42,6 +42,8 @@ const (
 	Header = "X-Ecstore-Stamp"
 	// StoredHeader has the stamp with which that state was written, if it has one.
 	StoredHeader = "X-Ecstore-Stored-Stamp"
+	// LocalTagsHeader says that the tags of StoredHeader stem from a client of the cluster, and not from the source.
+	LocalTagsHeader = "X-Ecstore-Local-Tags"
 	// BucketHeader, in the response to HeadBucket, has a name that no other bucket has had. Only a cluster that supports stamps sends it.
 	BucketHeader = "X-Ecstore-Bucket-Id"
 )

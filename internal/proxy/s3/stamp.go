@@ -58,6 +58,9 @@ func (s *Server) getStampedObject(r *request) error {
 			info = &hidden.Info
 		}
 		r.addStoredStamp(stamp.GetStored(info.GetEnvelope(), info.TagTimestamp))
+		if result.HasLocalTags {
+			r.AddHeader(stamp.LocalTagsHeader, "true")
+		}
 		if r.query.Get(stamp.ReadSubresource) == stamp.ReadAge {
 			if err := s.addStateAge(r, result.StateID.WithoutTags()); err != nil {
 				result.Close()

@@ -82,7 +82,7 @@ type Job struct {
 	MaxDeleteCount *int
 	// RestoresOnlyLost writes only the keys that the destination has lost.
 	RestoresOnlyLost bool
-	// Overwrites permits the replacement of a state by a copy of an older state of the same key.
+	// Overwrites permits the replacement of a state by a copy of an older state of the same key, or by older tags.
 	Overwrites bool
 	// IsDryRun omits every write. The Summary then counts the omitted ones.
 	IsDryRun bool

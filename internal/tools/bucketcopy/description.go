@@ -35,6 +35,7 @@ type description struct {
 	headers, tags map[string]string
 	// stamp is that of the state, and storedStamp the one with which it was written. They are also set with errNotFound, and only if the Bucket uses stamps.
 	stamp, storedStamp stamp.Stamp
+	hasLocalTags       bool
 	// age is that of stamp.AgeHeader, or nil if the response lacks it.
 	age *time.Duration
 }

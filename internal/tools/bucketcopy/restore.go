@@ -20,6 +20,13 @@ const ageTolerance = 3 * time.Second
 var errDestinationIsNewer = errors.New("the source has a copy of an older state of this key; " +
 	"pass --only-lost to restore only the objects that the destination has lost, or --overwrite to undo its later changes")
 
+func (j *Job) protectsClients() bool { return !j.Overwrites && !j.Destination.IsReplica }
+
+// hasLostTags reports whether copied has received later tags for the content of state than state has.
+func hasLostTags(state, copied description) bool {
+	return copied.storedStamp.HasSameContent(state.stamp) && !state.stamp.Covers(copied.storedStamp) && !copied.hasLocalTags
+}
+
 // mayRevert reports whether original was copied from the key of present, which has changed since.
 func mayRevert(original, present description) bool {
 	copied := original.storedStamp
@@ -34,7 +41,7 @@ func mayRevert(original, present description) bool {
 
 // restoreKey writes original, which differs from present, only if the destination has lost the key. body may be nil.
 func (u *keyUpdate) restoreKey(ctx context.Context, write destinationWrite, present description, exists bool, original description, body io.Reader) (result Summary, err error) {
-	isLost := !present.stamp.HasContent()
+	isLost := !present.stamp.HasContent() || hasLostTags(present, original)
 	if !isLost && original.storedStamp.HasNewerContent(present.stamp) {
 		isLost, err = u.isRolledBack(ctx, u.Destination, present, u.Source.(*Bucket), original)
 	}

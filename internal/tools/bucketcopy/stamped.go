@@ -31,7 +31,8 @@ const unreadableDelay = time.Second
 var (
 	errSourceIsOlder = errors.New("the destination has a newer state than the source, which has therefore lost a change; " +
 		"restore the key with `ecstore copy --only-lost`, or write it again")
-	errNoStamp = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it or read its tags")
+	errSourceHasOlderTags = fmt.Errorf("%w; if a client has changed the tags at the destination instead, run `ecstore copy --overwrite`", errSourceIsOlder)
+	errNoStamp            = errors.New("the response has no stamp: the bucket is gone, or the access key may not list it or read its tags")
 )
 
 // ReadIdentity returns a name that no other bucket has had, or "" if the store does not support stamps.
@@ -71,6 +72,7 @@ func (d *description) parseStamps(header http.Header) error {
 	var ownError, storedError error
 	d.stamp, ownError = stamp.Parse(header.Get(stamp.Header))
 	d.storedStamp, storedError = stamp.Parse(header.Get(stamp.StoredHeader))
+	d.hasLocalTags = header.Get(stamp.LocalTagsHeader) != ""
 	if milliseconds, err := strconv.ParseInt(header.Get(stamp.AgeHeader), 10, 64); err == nil {
 		d.age = new(time.Duration(milliseconds) * time.Millisecond)
 	}
@@ -249,8 +251,10 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 		return Summary{Extra: 1}, nil
 	case isCopy && maps.Equal(present.tags, original.tags) && !lacksStamp:
 		return Summary{Unchanged: 1}, nil
-	case !isAbsent && (u.RestoresOnlyLost || !u.Overwrites && mayRevert(original, present)):
+	case !isAbsent && (u.RestoresOnlyLost || u.protectsClients() && mayRevert(original, present)):
 		return u.restoreKey(ctx, write, present, exists, original, body)
+	case !isAbsent && !u.Overwrites && hasLostTags(original, present):
+		return result, errSourceHasOlderTags
 	case hasRecord && present.storedStamp.HasNewerContent(original.stamp):
 		if isRolledBack, err := u.isRolledBack(ctx, u.Source.(*Bucket), original, u.Destination, present); err != nil || isRolledBack {
 			return result, cmp.Or(err, errSourceIsOlder)
@@ -263,7 +267,7 @@ func (u *keyUpdate) compareStamped(ctx context.Context) (result Summary, _ error
 	write.replaces = present.storedStamp.String()
 	if isUnreadable {
 		write.replaces, write.expected = stamp.Unreadable, stamp.Unreadable
-	} else if !u.Overwrites && original.storedStamp.Origin == present.stamp.Origin {
+	} else if u.protectsClients() && original.storedStamp.Origin == present.stamp.Origin {
 		write.expected = present.stamp.String() // The destination is the origin of the source, and so has clients.
 	}
 	switch {

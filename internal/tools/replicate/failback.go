@@ -45,6 +45,7 @@ func (r *Replicator) discardUnreplicatedChanges(ctx context.Context, promotion, 
 		return nil, err
 	}
 	job := r.newJob()
+	job.Overwrites = true
 	job.IsDryRun, job.ReportChange = !r.Overwrites, func(_, key string) { r.ReportDiscardedKey(key) }
 	start := &checkpoint{position: promotion.position, state: state{IsFailingBack: true}}
 	start.FailingKeys, err = r.compareUnreplicatedKeys(ctx, job, reverse)

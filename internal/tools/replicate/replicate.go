@@ -89,7 +89,7 @@ func New(config Config) *Replicator {
 }
 
 func (r *Replicator) newJob() *bucketcopy.Job {
-	return &bucketcopy.Job{Source: r.Source.bucket, Destination: r.Destination.bucket, Overwrites: true}
+	return &bucketcopy.Job{Source: r.Source.bucket, Destination: r.Destination.bucket}
 }
 
 // Run retries every failure that can end. It returns the others, the error of ctx, or nil because of StopsWhenCurrent.
