@@ -3,6 +3,7 @@ package admission
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -178,23 +179,23 @@ func TestOverloadOfManyBucketsIsShed(t *testing.T) {
 		c.startTenants(400, 10)
 		time.Sleep(4 * time.Second)
 		// These bounds are the stated size of the excess of TestKnownIssuePauseRaisesTheCapacityOfAnOverload.
-		peakCost, excessDuration := c.sampleRunningCost()
-		assert.Less(t, float64(peakCost), 2.1*saturatedCapacity)
-		assert.Less(t, excessDuration, time.Second)
+		costs := c.sampleRunningCost()
+		getPeakCost := func(start time.Duration) int64 { return slices.Max(costs[start/adjustmentInterval-1:]) }
+		assert.Less(t, float64(slices.Max(costs)), 2.1*saturatedCapacity)
+		assert.Less(t, getPeakCost(time.Second), int64(saturatedCapacity*3/2))
+		assert.LessOrEqual(t, getPeakCost(1500*time.Millisecond), int64(saturatedCapacity))
+		excessCosts := slices.DeleteFunc(costs, func(cost int64) bool { return cost <= saturatedCapacity })
+		assert.Less(t, time.Duration(len(excessCosts))*adjustmentInterval, time.Second)
 	})
 }
 
-// sampleRunningCost observes one pauseInterval. excessDuration is the time for which the cost is above saturatedCapacity.
-func (c *modelCluster) sampleRunningCost() (peakCost int64, excessDuration time.Duration) {
+// sampleRunningCost returns the cost after each adjustmentInterval of one pauseInterval.
+func (c *modelCluster) sampleRunningCost() (costs []int64) {
 	for range pauseInterval / adjustmentInterval {
 		time.Sleep(adjustmentInterval)
-		cost := c.runningCost.Load()
-		peakCost = max(peakCost, cost)
-		if cost > saturatedCapacity {
-			excessDuration += adjustmentInterval
-		}
+		costs = append(costs, c.runningCost.Load())
 	}
-	return peakCost, excessDuration
+	return costs
 }
 
 // The capacity grows until the latency shows the operations that have started after the pause.
@@ -203,7 +204,7 @@ func TestKnownIssuePauseRaisesTheCapacityOfAnOverload(t *testing.T) {
 	runModel(t, &modelCluster{serviceTime: 200 * time.Microsecond, latency: time.Millisecond}, func(t *testing.T, c *modelCluster) {
 		c.startTenants(400, 10)
 		time.Sleep(4 * time.Second)
-		peakCost, _ := c.sampleRunningCost()
+		peakCost := slices.Max(c.sampleRunningCost())
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, peakCost, int64(saturatedCapacity)) })
 	})
 }

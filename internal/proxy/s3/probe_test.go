@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,9 +72,19 @@ func TestChangeOfAClientThatIsCutOffAfterItsProbeIsNotCommitted(t *testing.T) {
 }
 
 // The response to the first DELETE proves that the client was connected, but only before the later PUT.
-// If the order of the replies leaves fewer than 10 clock readings, the change probes in any case, so the mutant has a script instead.
+// A change probes in any case unless 10 of the servers that answer it first have earlier clock readings, so the test makes several attempts.
+//
+//mutation:requires a local bound needs a later reading
 func TestChangeOnAReusedConnectionReplacesNoLaterPut(t *testing.T) {
 	t.Parallel()
+	var attempts sync.WaitGroup
+	for attempt := range 4 {
+		attempts.Go(func() { t.Run(strconv.Itoa(attempt), checkChangeOnAReusedConnection) })
+	}
+	attempts.Wait()
+}
+
+func checkChangeOnAReusedConnection(t *testing.T) {
 	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 1), time.Now)
 	arrived, resumed, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	f := newFixture(t, func(config *s3.Config) {
@@ -88,7 +99,10 @@ func TestChangeOnAReusedConnectionReplacesNoLaterPut(t *testing.T) {
 			return err
 		}}
 	})
-	f.putObject("a", []byte("first"))
+	// Each PUT records the clocks of the servers that answer before it ends.
+	for range 10 {
+		f.putObject("a", []byte("first"))
+	}
 	connection, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	defer connection.Close()
