@@ -38,16 +38,22 @@ func newSecondProxy(cluster *storagetest.Cluster) *Proxy {
 	return New(Config{Cluster: cluster.NewCoordinator(protocol.DefaultTiming), Now: time.Now, Logger: slog.Default()})
 }
 
+// stopCopyHolderAndOthers stops stoppedCount holders of key, so that a read decodes even a small object.
+func stopCopyHolderAndOthers(cluster *storagetest.Cluster, key string, stoppedCount protocol.Slot) {
+	for index := range stoppedCount {
+		cluster.GetHolder(key, (protocol.GetCopySlot(key)+3*index)%protocol.SlotCount).Stop()
+	}
+}
+
 func TestConditionalChangesOfEverySize(t *testing.T) {
 	virtualtime.Test(t, testConditionalChangesOfEverySize)
 }
 
 func testConditionalChangesOfEverySize(t *testing.T) {
 	p, cluster := newSmallProxy(t, t.TempDir())
-	for slot := range protocol.Slot(protocol.MaxUnavailableSlots) {
-		cluster.GetHolder("b/", 3*slot).Stop()
-	}
-	for _, size := range []int{0, 20 << 10, 5 * erasure.MaxStripeLength} {
+	const tileSize = 20 << 10
+	stopCopyHolderAndOthers(cluster, "b/"+strconv.Itoa(tileSize), protocol.MaxUnavailableSlots)
+	for _, size := range []int{0, tileSize, 5 * erasure.MaxStripeLength} {
 		key, body, started := "b/"+strconv.Itoa(size), generateBody(size+1), time.Now()
 		created, err := putIf(p, key, generateBody(size), &object.Condition{})
 		require.NoError(t, err)

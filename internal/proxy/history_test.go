@@ -70,9 +70,7 @@ func TestVersionsOfEverySizeSurviveReplacementAndPromotion(t *testing.T) {
 				old, second, third := generateBody(size), generateBody(size+1), generateBody(size+2)
 				require.NoError(t, putBody(p, key, bytes.NewReader(old), size))
 				require.NoError(t, p.UpdateTags(key, "old tags", nil))
-				for slot := range stoppedCount {
-					cluster.GetHolder(key, 3*slot).Stop()
-				}
+				stopCopyHolderAndOthers(cluster, key, stoppedCount)
 				secondID, thirdID := requireVersion(t, p, key, second), requireVersion(t, p, key, third)
 				require.Equal(t, []object.HistoryID{thirdID, secondID, {}}, listVersionIDs(t, p, "b/"))
 				checkVersion(t, p, key, secondID, second)

@@ -41,6 +41,8 @@ import (
 const (
 	bucket      = "tiles"
 	waitTimeout = 2 * time.Minute
+	// uncopiedSize is too large for a whole copy, which serves an object without its other fragments.
+	uncopiedSize = protocol.MaxCopySize + 1
 )
 
 // harness is a cluster with one bucket, an S3 client for each proxy, and direct access to the
@@ -55,7 +57,7 @@ type harness struct {
 	servers    *coordinator.Cluster
 }
 
-// startHarness turns the proxy cache off, so that every GET decodes fragments.
+// startHarness turns the proxy cache off, so that every GET takes its bytes from the servers.
 func startHarness(t *testing.T) *harness {
 	return startHarnessWith(t, devclustertest.Options{Arguments: []string{"--proxy-cache-size", "0"}})
 }
@@ -110,6 +112,14 @@ func (h *harness) getServers(key string, slots ...int) (names []string) {
 	assignment := h.clusterMap.Partitions[h.clusterMap.GetPartition(h.bucket.FormatKey(key))]
 	for _, slot := range slots {
 		names = append(names, h.clusterMap.GetNode(assignment.Nodes[slot]).Name)
+	}
+	return names
+}
+
+// getCopyHolderAndOthers returns serverCount servers of key, the first of which stores its whole copy.
+func (h *harness) getCopyHolderAndOthers(key string, serverCount int) (names []string) {
+	for index := range serverCount {
+		names = append(names, h.getServers(key, (int(protocol.GetCopySlot(h.bucket.FormatKey(key)))+index)%protocol.DataFragmentCount)...)
 	}
 	return names
 }

@@ -223,7 +223,7 @@ func TestNewerBootFencesAResumedServer(t *testing.T) {
 func TestReplacedServerTakesItsNewID(t *testing.T) {
 	const wiped, intact = "storage-0", "storage-1"
 	h := startSmallHarness(t, 16)
-	h.putObject("tile", generateBody(1, 5000))
+	h.putObject("tile", generateBody(1, uncopiedSize))
 	h.killAndWipe(wiped)
 	h.RunCommand("node", "replace", wiped, intact)
 	h.startProcess(wiped)
@@ -259,7 +259,7 @@ func TestReplacedServerTakesItsNewID(t *testing.T) {
 			}
 		}
 	}, waitTimeout, 200*time.Millisecond)
-	h.requireObject("tile", generateBody(1, 5000), "")
+	h.requireObject("tile", generateBody(1, uncopiedSize), "")
 }
 
 func TestIdentitySurvivesTheLossOfTheIndex(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -22,20 +23,28 @@ func TestLaggingServersWithUnfinishedFragmentsDoNotFailReads(t *testing.T) {
 		h.requireObject(key, first, "")
 	}
 
-	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 60_000}, h.getServers(key, 0, 1, 2)...)
+	// The whole copy lags too, so the reads decode.
+	impaired := h.getCopyHolderAndOthers(key, 4)
+	h.SetFaults(fault.Settings{ReplyDelayMilliseconds: 60_000}, impaired[:3]...)
 	for seed := range byte(20) {
 		h.requireObject(key, first, "")
 		first = generateBody(10+seed, len(first))
 		h.putObject(key, first)
 	}
-	h.Kill(h.getServers(key, 3)...)
+	h.Kill(impaired[3])
 	h.requireObject(key, first, "")
 }
 
 func TestMetadataNewerThanUnfinishedDataSelectsTheDurableVersion(t *testing.T) {
 	h := startHarness(t)
-	const key = "tagged"
-	first := generateBody(1, 20_000)
+	for _, size := range []int{20_000, uncopiedSize} {
+		h.checkMetadataNewerThanUnfinishedData(fmt.Sprint("tagged-", size), size)
+		h.SetFaults(fault.Settings{}, "proxy-1")
+	}
+}
+
+func (h *harness) checkMetadataNewerThanUnfinishedData(key string, size int) {
+	first := generateBody(1, size)
 	h.putObject(key, first)
 	h.waitUntilComplete(key)
 

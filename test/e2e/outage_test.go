@@ -79,14 +79,16 @@ func TestAcknowledgedWritesSurviveTheDeathOfEveryProcess(t *testing.T) {
 
 func TestServersThatMissedAnOverwriteDoNotEnterTheDecode(t *testing.T) {
 	h := startHarness(t)
-	const key = "stale"
-	h.putObject(key, generateBody(1, 40_000))
-	h.waitUntilComplete(key)
-	stale := h.getServers(key, 0, 1)
-	h.Kill(stale...)
-	h.putObject(key, generateBody(2, 40_000))
-	h.Restart(stale...)
-	for range 20 {
-		h.requireObject(key, generateBody(2, 40_000), "")
+	for _, size := range []int{40_000, uncopiedSize} {
+		key := fmt.Sprint("stale-", size)
+		h.putObject(key, generateBody(1, size))
+		h.waitUntilComplete(key)
+		stale := h.getCopyHolderAndOthers(key, 2)
+		h.Kill(stale...)
+		h.putObject(key, generateBody(2, size))
+		h.Restart(stale...)
+		for range 20 {
+			h.requireObject(key, generateBody(2, size), "")
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/crc64nvme"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,7 @@ import (
 	"ecstore/internal/base/security"
 	"ecstore/internal/control"
 	"ecstore/internal/coordinator"
+	"ecstore/internal/erasure"
 	"ecstore/internal/object"
 	"ecstore/internal/placement"
 	"ecstore/internal/protocol"
@@ -410,7 +412,7 @@ func (c *testCluster) getObject(key string) (data []byte, tags string, err error
 	return body.Bytes(), result.Tags, err
 }
 
-// checkObjects reads every acknowledged object through the proxy.
+// checkObjects reads every acknowledged object through the proxy. A whole copy can serve that read, so it also checks the fragments.
 func (c *testCluster) checkObjects() {
 	c.t.Helper()
 	for key, expected := range c.objects {
@@ -419,7 +421,40 @@ func (c *testCluster) checkObjects() {
 			require.True(c.t, err != nil || bytes.Equal(expected, actual), "key %q has other bytes", key)
 			return err
 		})
+		if len(expected) > 0 && len(expected) <= protocol.MaxCopySize {
+			c.requireDecodable(key, expected)
+		}
 	}
+}
+
+// requireDecodable requires that the running servers have intact fragments of content with 10 indexes.
+func (c *testCluster) requireDecodable(key string, content []byte) {
+	c.t.Helper()
+	var marker *protocol.Marker
+	var version protocol.VersionID
+	states, checksum := map[*testServer]protocol.KeyState{}, crc64nvme.Checksum(content)
+	for _, s := range c.servers {
+		if s.server != nil {
+			states[s] = getState(c.t, s, key)
+			if state := states[s].State; state.IsLive() && state.Marker.Checksum == checksum {
+				marker, version = state.Marker, state.ID.Version.ID
+			}
+		}
+	}
+	require.NotNil(c.t, marker, "no server has the marker of key=%q", key)
+	var indexes protocol.SlotSet
+	layout := erasure.NewLayout(marker)
+	for s, state := range states {
+		for _, fragment := range state.Fragments {
+			if fragment.Version != version {
+				continue
+			}
+			if data, err := readFragment(s, key, &fragment); err == nil && layout.VerifyFragment(fragment.Index, data) {
+				indexes.Add(fragment.Index)
+			}
+		}
+	}
+	require.GreaterOrEqual(c.t, indexes.Count(), protocol.DataFragmentCount, "key=%q depends on its whole copy", key)
 }
 
 func getState(t require.TestingT, s *testServer, key string) protocol.KeyState {
@@ -432,15 +467,23 @@ func getState(t require.TestingT, s *testServer, key string) protocol.KeyState {
 func readOnlyFragment(t require.TestingT, s *testServer, key string) []byte {
 	state := getState(t, s, key)
 	require.Len(t, state.Fragments, 1)
-	reader, err := s.server.GetStore().OpenFragment(key, &state.Fragments[0])
+	data, err := readFragment(s, key, &state.Fragments[0])
 	require.NoError(t, err)
+	return data
+}
+
+// readFragment omits the other nine fragments of a whole copy.
+func readFragment(s *testServer, key string, fragment *protocol.Fragment) ([]byte, error) {
+	reader, err := s.server.GetStore().OpenFragment(key, fragment)
+	if err != nil {
+		return nil, err
+	}
 	defer reader.Close()
 	data, err := io.ReadAll(io.NewSectionReader(reader, 0, reader.Size()))
-	require.NoError(t, err)
-	if f := &state.Fragments[0]; f.HasCopy {
-		return protocol.ExtractFragment(data, f.Index)
+	if err == nil && fragment.HasCopy {
+		return protocol.ExtractFragment(data, fragment.Index), nil
 	}
-	return data
+	return data, err
 }
 
 // applyMutation changes a server's store behind the protocol's back.

@@ -85,14 +85,21 @@ func testWipeFourThenStopFourOthers(t *testing.T) {
 	c.checkObjects()
 }
 
-func TestRebuildWithDivergentMetadata(t *testing.T) {
-	virtualtime.Test(t, testRebuildWithDivergentMetadata)
+// runWithAndWithoutCopy runs test with the size of a tile, whose rebuild reads its whole copy, and with one whose rebuild decodes.
+func runWithAndWithoutCopy(t *testing.T, test func(t *testing.T, size int)) {
+	for _, size := range []int{20_000, protocol.MaxCopySize + 1} {
+		virtualtime.Run(t, fmt.Sprint("size=", size), func(t *testing.T) { test(t, size) })
+	}
 }
 
-func testRebuildWithDivergentMetadata(t *testing.T) {
+func TestRebuildWithDivergentMetadata(t *testing.T) {
+	runWithAndWithoutCopy(t, testRebuildWithDivergentMetadata)
+}
+
+func testRebuildWithDivergentMetadata(t *testing.T, size int) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
-	c.putObject(key, 20_000)
+	c.putObject(key, size)
 	c.waitForRepair()
 	holders := c.getHolders(key)
 	expected, state := readOnlyFragment(t, holders[0], key), getState(t, holders[0], key).State
@@ -111,13 +118,13 @@ func testRebuildWithDivergentMetadata(t *testing.T) {
 }
 
 func TestRebuildUnderConstantTagUpdates(t *testing.T) {
-	virtualtime.Test(t, testRebuildUnderConstantTagUpdates)
+	runWithAndWithoutCopy(t, testRebuildUnderConstantTagUpdates)
 }
 
-func testRebuildUnderConstantTagUpdates(t *testing.T) {
+func testRebuildUnderConstantTagUpdates(t *testing.T, size int) {
 	c := startCluster(t, 1, testTiming)
 	const key = "b/tile"
-	c.putObject(key, 2000)
+	c.putObject(key, size)
 	c.waitForRepair()
 	c.dropFragment(c.servers[0], key)
 	c.waitUntil(func(t require.TestingT) {
@@ -132,12 +139,12 @@ func isRepairFetch(call rpc.Call, payload []byte) bool {
 }
 
 func TestOverwriteDuringRebuild(t *testing.T) {
-	virtualtime.Test(t, testOverwriteDuringRebuild)
+	runWithAndWithoutCopy(t, testOverwriteDuringRebuild)
 }
 
-func testOverwriteDuringRebuild(t *testing.T) {
+func testOverwriteDuringRebuild(t *testing.T, size int) {
 	c := startCluster(t, 1, testTiming)
-	const key, size = "b/tile", 20_000
+	const key = "b/tile"
 	c.putObject(key, size)
 	c.waitForRepair()
 	damaged := c.getHolders(key)[0]
