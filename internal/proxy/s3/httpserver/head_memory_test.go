@@ -100,6 +100,7 @@ func TestAnonymousClientsCannotHoldTheHeadMemory(t *testing.T) {
 					upload.sendText(formatLongHead("/", cookieLength, "Authorization: valid\nContent-Length: 1\n"))
 					time.Sleep(time.Millisecond)
 					holdMemory(anonymous)
+					synctest.Wait()
 					viewer.sendText(formatLongHead("/tile", cookieLength, ""))
 					viewer.requireResponse(200, "/tile")
 					anonymous.requireClosedAfter(0)
