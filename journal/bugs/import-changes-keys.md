@@ -32,4 +32,4 @@ that does not know of it. A reservation no longer stores a key that has an unlog
 A revocation that was unlogged in a backup or a cache file still removes a later import of its ID when that file meets a restored control plane. That error is on the safe side, and another import corrects it.
 
 **Tests.** `TestRestoreAfterARotationRevivesNoReplacedSecret`, `TestImportsOfTwoSecretsAreDifferentChanges`, `TestEarlierRevocationDoesNotUndoAnImport`, `TestInterruptedImportDoesNotUndoARevocation` and
-`TestLookaheadPassesNoCompletedWithdrawal/import`.
+`TestLookaheadPassesNoCompletedWithdrawal/import`, and the expected failure `TestKnownIssueRestoredRevocationRemovesALaterImport`.

@@ -3,6 +3,7 @@ package member
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -12,6 +13,7 @@ import (
 	"ecstore/internal/control/catalog/mirror"
 	"ecstore/internal/control/controltest"
 	"ecstore/internal/object"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // importSecret imports the first key of the cluster as it was exported, except for its secret.
@@ -103,4 +105,16 @@ func TestInterruptedImportDoesNotUndoARevocation(t *testing.T) {
 	require.NoError(t, c.TakeOverReservation(t.Context(), c.Log, intent))
 	require.Empty(t, c.readContents().AccessKeys)
 	c.requireLoggedRevocation()
+}
+
+func TestKnownIssueRestoredRevocationRemovesALaterImport(t *testing.T) {
+	c := startLoggingCluster(t)
+	c.insertBucket(catalog.Bucket{Name: "tiles"})
+	require.NoError(t, c.CommitRevocation(t.Context(), c.accessKey.ID))
+	backup := c.takeBackup()
+	require.NoError(t, c.importSecret("replaced"))
+	c.restoreBackup(backup)
+	require.NoError(t, c.ReplayCatalogLog(t.Context(), c.Log, false))
+	keys := c.readContents().AccessKeys
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, keys, c.accessKey.ID) })
 }
