@@ -31,6 +31,8 @@ type fakeServers struct {
 	started time.Time
 	// clockOffset is the error of the proxies' wall clock in nanoseconds.
 	clockOffset atomic.Int64
+	// replyDelay is the time in nanoseconds between the reading of the lists and the arrival of the replies.
+	replyDelay atomic.Int64
 
 	mutex     sync.Mutex
 	changes   []feed.Entry
@@ -59,6 +61,7 @@ func (*fakeServers) GetAssignment(protocol.PartitionID) *protocol.Assignment {
 }
 
 func (s *fakeServers) SendCalls(calls []feed.Call, _ time.Duration) {
+	defer time.Sleep(time.Duration(s.replyDelay.Load()))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	end := protocol.Position{Boot: 1, Sequence: uint64(len(s.changes))}

@@ -58,7 +58,7 @@ func (s *Service) measureLag() (lag time.Duration) {
 	for index := range s.shards {
 		shardLag := time.Since(*startTime)
 		if cached := s.shards[index].latest.Load(); cached != nil && cached.current.After(*startTime) && cached.watermarkNanos != 0 {
-			shardLag = time.Duration(s.Host.GetWallNanos() - cached.watermarkNanos)
+			shardLag = time.Duration(s.host.GetWallNanos() - cached.watermarkNanos)
 		}
 		lag = max(lag, shardLag)
 	}
@@ -80,7 +80,7 @@ func (s *Service) measureConsumers(ctx context.Context) {
 				// A consumer that has not passed its first pages has no watermark, and is at least as far behind as its cursor is old.
 				progressTime := cmp.Or(cursor.Watermark, cursor.StoredTime)
 				if labels := [2]string{bucket.Name, cursor.Name}; !progressTime.IsZero() {
-					lags[labels] = max(lags[labels], time.Unix(0, int64(s.Host.GetWallNanos())).Sub(progressTime))
+					lags[labels] = max(lags[labels], time.Unix(0, int64(s.host.GetWallNanos())).Sub(progressTime))
 				}
 			}
 		}

@@ -117,7 +117,7 @@ func (s *shard) newOwner(stored *checkpoint) *owner {
 	for _, bounds := range stored.logs {
 		logs = append(logs, newShardLog(bounds))
 	}
-	o := &owner{shard: s, reader: feed.NewReader(s.service.Host, s.service.Timing, partitions), watermarkNanos: watermarkNanos}
+	o := &owner{shard: s, reader: feed.NewReader(&s.service.host, s.service.Timing, partitions), watermarkNanos: watermarkNanos}
 	o.logs.Store(&logs)
 	o.adoptFeeds(feeds)
 	return o
@@ -131,7 +131,7 @@ func (o *owner) adoptFeeds(feeds *feedSet) {
 		} else {
 			// A checkpoint can also lack a feed because it was lost with its disks. The numbers therefore begin at the present
 			// millisecond, above those of any earlier log, so that the cursors of that log expire.
-			start := o.service.Host.GetWallNanos() / uint64(time.Millisecond)
+			start := o.service.host.GetWallNanos() / uint64(time.Millisecond)
 			logs[index], o.isCheckpointUrgent = newShardLog(logBounds{bucket.Feed.ID, start, start, start}), true
 		}
 		logs[index].retention.Store(int64(bucket.Feed.GetRetention()))
@@ -299,7 +299,7 @@ func (o *owner) storeCheckpoint(token string, condition *object.Condition) (*che
 	for _, log := range logs {
 		next.logs = append(next.logs, logBounds{log.feedID, log.deleted.Load(), log.first.Load(), log.next.Load()})
 	}
-	data := next.encode(o.service.Host.GetAssignment)
+	data := next.encode(o.service.host.GetAssignment)
 	// A write that meets an unfinished one, such as a losing claim, would be dated up to 15 s early, and limitWatermark would apply that date.
 	condition.GetDate = func(string) time.Time { return time.Unix(0, int64(next.watermarkNanos)) }
 	info, err := o.service.Store.Put(object.PutRequest{

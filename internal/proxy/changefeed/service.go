@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
@@ -52,6 +53,8 @@ type Config struct {
 // Service does nothing while no bucket has a feed. It is safe for concurrent use.
 type Service struct {
 	Config
+	// host wraps Config.Host.
+	host limitedHost
 	// token identifies this run of the proxy as the owner of a checkpoint.
 	token  string
 	feeds  atomic.Pointer[feedSet]
@@ -111,6 +114,7 @@ func NewService(config Config) *Service {
 		Config: config, token: config.Name + tokenSeparator + rand.Text(), tails: map[string]*tail{},
 		catchUpPermits: make(chan struct{}, maxCatchUpRounds), collectionDue: make(chan struct{}, 1),
 	}
+	s.host.Host = config.Host
 	s.feeds.Store(new(feedSet))
 	for index := range s.shards {
 		s.shards[index].service, s.shards[index].index = s, index
@@ -131,13 +135,26 @@ func (s *Service) Run(ctx context.Context) {
 		s.metrics.startTime.Store(new(time.Now()))
 		shardCtx, stopShards := context.WithCancel(ctx)
 		var shards sync.WaitGroup
-		for index := range s.shards {
-			shards.Go(func() { s.shards[index].run(shardCtx) })
-		}
+		shards.Go(func() { s.runShards(shardCtx) })
 		s.waitForFeeds(ctx, changes, false)
 		stopShards()
 		shards.Wait()
 		s.metrics.startTime.Store(nil)
+	}
+}
+
+// runShards returns when ctx ends. No round begins before the first reading of the servers' clocks.
+func (s *Service) runShards(ctx context.Context) {
+	if !s.readServerClock(ctx) {
+		return
+	}
+	var shards sync.WaitGroup
+	defer shards.Wait()
+	for index := range s.shards {
+		shards.Go(func() { s.shards[index].run(ctx) })
+	}
+	for interruptible.Sleep(ctx, clockInterval) {
+		s.readServerClock(ctx)
 	}
 }
 

@@ -449,3 +449,19 @@ func TestManyIdleFeedsArePolledOnceASecond(t *testing.T) {
 		f.requireKeys(p, cursors[7], "tile")
 	})
 }
+
+func TestFastClockDoesNotRaiseTheWatermarkAboveTheStartOfItsRound(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.servers.clockOffset.Store(int64(time.Hour))
+		f.servers.replyDelay.Store(int64(700 * time.Millisecond))
+		p := f.startProxy("a")
+		cursor := f.enableFeed(p, "tiles", "F")
+		for index := range 20 {
+			keys := generateKeys(fmt.Sprint(index, "/"))
+			time.Sleep(370 * time.Millisecond)
+			f.putObjects("tiles", keys...)
+			f.requireKeys(p, cursor, keys...)
+		}
+		require.Less(t, f.readMetric(p, "lag_seconds"), takeoverTimeout.Seconds())
+	})
+}

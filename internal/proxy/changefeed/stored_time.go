@@ -21,8 +21,8 @@ func parseStoredTime(info *object.Info) time.Time {
 	return time.Unix(0, nanos).UTC()
 }
 
-// limitWatermark lowers a watermark to the time of the record that has it. The watermarks of a cursor only rise, so one from
-// a proxy whose clock was ahead would otherwise cover changes that have yet to be made.
+// limitWatermark lowers a watermark to a time of the servers. Consumers apply that of the record, because a proxy of cluster
+// version 4 has no limitedHost.
 func limitWatermark(watermarkNanos uint64, stored time.Time) uint64 {
 	if stored.IsZero() {
 		return watermarkNanos

@@ -84,11 +84,13 @@ func HasCode(err error, code s3err.Code) bool {
 	return isResponse && response.Code == code.Name
 }
 
-// IsTransient reports whether a request that has failed with err can succeed when it is repeated unchanged.
+// IsTransient reports whether a request that has failed with err can succeed when it is repeated unchanged. That includes
+// a skewed time, because the wrong clock may be that of one proxy.
 func IsTransient(err error) bool {
 	response, isResponse := errors.AsType[*Error](err)
 	return !isResponse || response.Status >= 500 && response.Status != http.StatusNotImplemented ||
-		response.Status == http.StatusTooManyRequests || response.Status == http.StatusRequestTimeout || response.Code == s3err.RequestTimeout.Name
+		response.Status == http.StatusTooManyRequests || response.Status == http.StatusRequestTimeout ||
+		response.Code == s3err.RequestTimeout.Name || response.Code == s3err.RequestTimeTooSkewed.Name
 }
 
 // Enable starts the feed, or changes its retention. With a retention of 0, a new feed has the default.
