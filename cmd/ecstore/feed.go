@@ -20,7 +20,7 @@ The credentials are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_DEFAULT_REG
 func newFeedCommand() *cobra.Command {
 	return newGroupCommand("feed", "Manage and read the change feed of a bucket",
 		newFeedEnableCommand(),
-		newFeedClientCommand("disable LOCATION", "End the feed, and delete its events and cursors", 1,
+		newFeedClientCommand("disable LOCATION", "End the feed, which deletes its events and expires its cursors", 1,
 			forWholeBucket(func(command *cobra.Command, client *feedclient.Client) error {
 				return client.Disable(command.Context())
 			})),

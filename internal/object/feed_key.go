@@ -2,6 +2,7 @@ package object
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -12,6 +13,10 @@ const (
 	FeedCheckpointPrefix = FeedNamespace + "/"
 	// FeedShardCount is the number of checkpoints. It is a part of the stored format and of every cursor.
 	FeedShardCount = 16
+	// GroupedFeedIDPrefix starts the ID of a feed whose consecutive segments share a partition, which needs cluster version 5.
+	GroupedFeedIDPrefix = "g"
+	// feedGroupSize is the number of those segments. A busy shard writes them in about an hour.
+	feedGroupSize = 0x1000
 )
 
 // FormatFeedCheckpointKey returns the store key of the checkpoint of one shard.
@@ -27,9 +32,19 @@ func FormatFeedShardPrefix(feedID string, shard int) string {
 	return fmt.Sprintf("%s%x/", FormatFeedPrefix(feedID), shard)
 }
 
-// FormatFeedSegmentKey returns the store key of one segment of a feed's log.
+// FormatFeedSegmentKey returns the store key of one segment of a feed's log. A log cannot pass an unavailable segment, so
+// without groups it soon stops at any unavailable partition.
 func FormatFeedSegmentKey(feedID string, shard int, number uint64) string {
-	return fmt.Sprintf("%s%x", FormatFeedShardPrefix(feedID, shard), number)
+	prefix := FormatFeedShardPrefix(feedID, shard)
+	if strings.HasPrefix(feedID, GroupedFeedIDPrefix) {
+		return fmt.Sprintf("%s%x%s%03x", prefix, number/feedGroupSize, SuffixSeparator, number%feedGroupSize)
+	}
+	return fmt.Sprintf("%s%x", prefix, number)
+}
+
+// ParseFeedSegmentNumber returns the number in a result of FormatFeedSegmentKey.
+func ParseFeedSegmentNumber(key string) (uint64, error) {
+	return strconv.ParseUint(strings.Replace(key[strings.LastIndexByte(key, '/')+1:], SuffixSeparator, "", 1), 16, 64)
 }
 
 // FormatFeedCursorKey returns the store key of a consumer's cursor. With an empty name, it returns the start of all of them.

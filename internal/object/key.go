@@ -88,7 +88,10 @@ func hasNamespace(key string) bool {
 
 // GetPlacementKey returns the part of key that selects its partition.
 func GetPlacementKey(key string) string {
-	if !hasNamespace(key) {
+	if strings.HasPrefix(key, FeedNamespace) {
+		groupKey, _, _ := strings.Cut(key, SuffixSeparator)
+		return groupKey
+	} else if !hasNamespace(key) {
 		return key
 	}
 	objectKey, _, _ := strings.Cut(key[1:], SuffixSeparator)

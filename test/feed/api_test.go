@@ -2,7 +2,9 @@ package feed
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -135,6 +137,10 @@ func testLifetimeOfAFeed(h *harness) {
 	require.NoError(h.t, h.feed.Enable(ctx, time.Hour))
 	_, err = h.feed.ReadPage(ctx, page.Cursor, "", 0)
 	h.requireCode(s3err.CursorExpired, err)
+	h.requireCode(s3err.CursorExpired, h.feed.Follow(ctx, feedclient.Consumer{CursorName: "backup", Handle: func(context.Context, *feedapi.Page) error {
+		return errors.New("the consumer has started as a new one")
+	}}))
+	require.NoError(h.t, h.feed.DeleteCursor(ctx, "backup"))
 	_, err = h.feed.LoadCursor(ctx, "backup")
 	h.requireCode(s3err.NoSuchCursor, err)
 	h.putRule(".png")

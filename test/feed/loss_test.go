@@ -21,6 +21,13 @@ import (
 
 func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 	t.Parallel()
+	for _, diskCount := range []int{11, 14} {
+		t.Run(fmt.Sprint(diskCount, " disks"), func(t *testing.T) { testAcceptedLoss(t, diskCount) })
+	}
+}
+
+func testAcceptedLoss(t *testing.T, diskCount int) {
+	t.Parallel()
 	h := newHarness(t, devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--partitions", "8"}}), "tiles")
 	require.NoError(t, h.feed.Enable(t.Context(), 0))
 	for index := range 20 {
@@ -32,7 +39,7 @@ func TestAcceptedLossExpiresTheCursorsAndRestartsTheFeed(t *testing.T) {
 	})
 	require.NoError(t, h.feed.StoreCursor(t.Context(), "backup", feedapi.CursorNow))
 
-	h.loseDisks(11)
+	h.loseDisks(diskCount)
 
 	stored, err := h.feed.LoadCursor(t.Context(), "backup")
 	require.NoError(t, err)

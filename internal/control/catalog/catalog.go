@@ -37,6 +37,8 @@ type Bucket struct {
 	Lifecycle string `json:"lifecycle,omitempty"`
 	// Feed is zero unless the bucket has a change feed, which needs format 4.
 	Feed Feed `json:"feed,omitzero"`
+	// Cursors outlasts Feed. It needs format 5.
+	Cursors CursorSet `json:"cursors,omitempty"`
 	// StampedMarkersUntil is the time until which the storage servers look for old hidden markers of stamped deletions. It needs format 4.
 	StampedMarkersUntil time.Time `json:"stamped_markers_until,omitzero"`
 	// Quota is zero unless an operator has set it, which needs format 4.

@@ -14,7 +14,7 @@ import (
 
 // The causes of an expired cursor. The events that its consumer lacks are lost in each case.
 var (
-	errTrimmed   = s3err.CursorExpired.Errorf("the feed no longer has the events after the cursor, because of its retention or of a gap; synchronize again, and continue with a new cursor")
+	errTrimmed   = s3err.CursorExpired.Errorf("the feed no longer has the events after the cursor, because of its retention, a gap, an accepted loss or a time without a feed; synchronize again, and continue with a new cursor")
 	errGap       = s3err.CursorExpired.Errorf("the feed has a gap after the cursor, because it was stuck while deletions were reclaimed; synchronize again, and continue with a new cursor")
 	errOtherFeed = s3err.CursorExpired.Errorf("the cursor belongs to another bucket, or to a feed that has been disabled since; synchronize again, and continue with a new cursor")
 )

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/control/catalog/catalogtest"
 	"ecstore/internal/object"
@@ -89,6 +90,15 @@ type catalogCopy struct {
 	*catalogtest.Catalog
 	contents atomic.Pointer[catalog.Contents]
 	changes  chan struct{}
+	// isCutOff fails the updates of buckets.
+	isCutOff atomic.Bool
+}
+
+func (c *catalogCopy) UpdateBucket(ctx context.Context, bucket *catalog.Bucket, update func(*catalog.Bucket)) error {
+	if c.isCutOff.Load() {
+		return context.DeadlineExceeded
+	}
+	return c.Catalog.UpdateBucket(ctx, bucket, update)
 }
 
 func (c *catalogCopy) GetContents() catalog.Contents        { return *c.contents.Load() }
@@ -101,7 +111,15 @@ type faultyStore struct {
 	isCutOff, losesResults atomic.Bool
 	// meetsUnfinishedWrites dates each conditional write as early as the store does beside an unfinished write of its key.
 	meetsUnfinishedWrites atomic.Bool
+	isAtVersion4          atomic.Bool
 	requestCount          atomic.Int64
+}
+
+func (s *faultyStore) GetClusterVersion() format.Version {
+	if s.isAtVersion4.Load() {
+		return format.Version4
+	}
+	return s.Store.GetClusterVersion()
 }
 
 func (s *faultyStore) Get(request object.GetRequest) (object.Object, error) {
@@ -184,7 +202,7 @@ func (f *fixture) startProxy(name string) *testProxy {
 func (f *fixture) setFeed(bucketName, feedID string) {
 	bucket := &catalog.Bucket{Name: bucketName, Feed: catalog.Feed{ID: feedID, RetentionSeconds: int64(f.retention.Seconds())}}
 	_ = f.catalog.CreateBucket(f.t.Context(), *bucket) // It may exist.
-	require.NoError(f.t, f.catalog.UpdateBucket(f.t.Context(), bucket, func(stored *catalog.Bucket) { *stored = *bucket }))
+	require.NoError(f.t, f.catalog.UpdateBucket(f.t.Context(), bucket, func(stored *catalog.Bucket) { stored.Feed = bucket.Feed }))
 	f.contents.Buckets[bucketName] = bucket
 	f.contents.LogSequence++
 	for _, p := range f.proxies {
@@ -201,6 +219,17 @@ func (f *fixture) enableFeed(p *testProxy, bucketName, feedID string) *Cursor {
 	f.setFeed(bucketName, feedID)
 	require.NoError(f.t, p.WaitForStart(feedID, time.Minute))
 	return f.openCursor(p, feedID, feedapi.CursorNow)
+}
+
+// getBucket returns the current record of the bucket "tiles".
+func (f *fixture) getBucket() *catalog.Bucket {
+	bucket, err := f.catalog.GetBucket(f.t.Context(), "tiles")
+	require.NoError(f.t, err)
+	return bucket
+}
+
+func (f *fixture) storeCursor(p *testProxy, name, prefix string, cursor *Cursor) error {
+	return p.StoreCursor(f.getBucket(), name, prefix, "", cursor, nil, nil)
 }
 
 func (f *fixture) openCursor(p *testProxy, feedID, text string) *Cursor {

@@ -72,7 +72,7 @@ func (s *Service) measureConsumers(ctx context.Context) {
 	for interruptible.Sleep(ctx, consumerInterval) {
 		lags := map[[2]string]time.Duration{}
 		for _, bucket := range s.feeds.Load().buckets {
-			cursors, err := s.ListCursors(bucket.Feed.ID)
+			cursors, err := s.ListCursors(bucket)
 			if err != nil {
 				s.shards[0].logFailure(fmt.Errorf("list the cursors of bucket %q: %w", bucket.Name, err))
 			}

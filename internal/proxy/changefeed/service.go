@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/base/interruptible"
 	"ecstore/internal/control/catalog"
 	"ecstore/internal/object"
@@ -105,6 +106,16 @@ func (s *feedSet) getRetention(feedID string) time.Duration {
 		}
 	}
 	return feedapi.MaxRetention
+}
+
+// GenerateFeedID returns the ID for a new feed.
+func (s *Service) GenerateFeedID() string {
+	const randomLength = 16
+	id := rand.Text()[:randomLength]
+	if s.Store.GetClusterVersion() >= format.Version5 {
+		return object.GroupedFeedIDPrefix + id
+	}
+	return id
 }
 
 // NewService returns a Service that serves consumers at once, and finds changes during Run.

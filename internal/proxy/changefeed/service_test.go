@@ -245,7 +245,7 @@ func TestOnlyEndedFeedsAreCollected(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p, outdated := f.startProxy("a"), f.startProxy("b")
 		f.proxies = f.proxies[:1]
-		require.NoError(t, p.StoreCursor("backup", "", "", f.enableFeed(p, "tiles", "F"), nil, nil))
+		require.NoError(t, f.storeCursor(p, "backup", "", f.enableFeed(p, "tiles", "F")))
 		cursor := f.enableFeed(p, "layers", "G")
 		f.putObjects("tiles", generateKeys("t")...)
 		f.putObjects("layers", "l")
@@ -268,11 +268,11 @@ func TestStoredCursorsAreBoundedAndExportTheirLag(t *testing.T) {
 		p := f.startProxy("a")
 		cursor := f.enableFeed(p, "tiles", "F")
 		for index := range feedapi.MaxStoredCursors {
-			require.NoError(t, p.StoreCursor("backup", fmt.Sprint(index, "/"), "", cursor, nil, nil))
+			require.NoError(t, f.storeCursor(p, "backup", fmt.Sprint(index, "/"), cursor))
 		}
-		require.ErrorContains(t, p.StoreCursor("other", "", "", cursor, nil, nil), "limit of 100")
-		require.NoError(t, p.StoreCursor("backup", "7/", "", cursor, nil, nil))
-		stored, err := p.LoadCursor("F", "backup", "7/")
+		require.ErrorContains(t, f.storeCursor(p, "other", "", cursor), "limit of 100")
+		require.NoError(t, f.storeCursor(p, "backup", "7/", cursor))
+		stored, err := p.LoadCursor(f.getBucket(), "backup", "7/")
 		require.NoError(t, err)
 		require.Equal(t, feedapi.StoredCursor{Name: "backup", Prefix: "7/", Cursor: cursor.String(), Watermark: cursor.GetWatermark(), StoredTime: time.Now().UTC()}, stored)
 		time.Sleep(5 * time.Minute)
@@ -385,28 +385,30 @@ func TestCursorWithoutAWatermarkExportsItsLag(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p := f.startProxy("a")
 		f.enableFeed(p, "tiles", "F")
-		require.NoError(t, p.StoreCursor("hook", "", "", f.openCursor(p, "F", feedapi.CursorOldest), nil, nil))
+		require.NoError(t, f.storeCursor(p, "hook", "", f.openCursor(p, "F", feedapi.CursorOldest)))
 		time.Sleep(5 * time.Minute)
 		require.InDelta(t, 300, f.readMetric(p, "consumer_lag_seconds"), consumerInterval.Seconds())
 	})
 }
 
 func TestSegmentsOfALostCheckpointAreDeleted(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.retention = feedapi.DefaultRetention
-		p := f.startProxy("a")
-		f.enableFeed(p, "tiles", "F")
-		f.putObjects("tiles", generateKeys("old")...)
-		time.Sleep(time.Minute)
-		for shard := range ShardCount {
-			require.NoError(t, f.store.Delete(object.FormatFeedCheckpointKey(shard), nil))
-		}
-		time.Sleep(time.Minute)
-		f.putObjects("tiles", "new")
-		time.Sleep(collectionInterval)
-		require.Equal(t, 1, f.countRecords(object.FormatFeedPrefix("F")))
-		f.requireKeys(p, f.openCursor(p, "F", feedapi.CursorOldest), "new")
-	})
+	for _, feedID := range []string{"F", object.GroupedFeedIDPrefix + "F"} {
+		runFixture(t, func(f *fixture) {
+			f.retention = feedapi.DefaultRetention
+			p := f.startProxy("a")
+			f.enableFeed(p, "tiles", feedID)
+			f.putObjects("tiles", generateKeys("old")...)
+			time.Sleep(time.Minute)
+			for shard := range ShardCount {
+				require.NoError(t, f.store.Delete(object.FormatFeedCheckpointKey(shard), nil))
+			}
+			time.Sleep(time.Minute)
+			f.putObjects("tiles", "new")
+			time.Sleep(collectionInterval)
+			require.Equal(t, 1, f.countRecords(object.FormatFeedPrefix(feedID)))
+			f.requireKeys(p, f.openCursor(p, feedID, feedapi.CursorOldest), "new")
+		})
+	}
 }
 
 func TestPrefixSelectsEvents(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -67,7 +66,7 @@ func (o *owner) deleteOrphanedSegments(ctx context.Context, log *shardLog) error
 			return fmt.Errorf("list the segments of shard %d: %w", o.index, err)
 		}
 		for _, entry := range page.Entries {
-			if number, err := strconv.ParseUint(entry.Key[len(prefix):], 16, 64); err != nil || number >= start || ctx.Err() != nil {
+			if number, err := object.ParseFeedSegmentNumber(entry.Key); err != nil || number >= start || ctx.Err() != nil {
 				return err
 			}
 			if err := o.service.Store.Delete(entry.Key, nil); err != nil {

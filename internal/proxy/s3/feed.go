@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	feedIDLength = 16
 	// feedStartTimeout allows for the takeover of a shard whose owner has just crashed, and is below the SDKs' read timeouts.
 	feedStartTimeout = 25 * time.Second
 	maxJSONSize      = 4 << 10
@@ -73,9 +71,9 @@ func (s *Server) updateFeed(r *request, update func(*catalog.Feed)) (updated cat
 }
 
 // enableFeed leaves a feed that exists as it is.
-func enableFeed(feed *catalog.Feed) {
+func (s *Server) enableFeed(feed *catalog.Feed) {
 	if feed.ID == "" {
-		*feed = catalog.Feed{ID: rand.Text()[:feedIDLength], RetentionSeconds: int64(feedapi.DefaultRetention.Seconds()), IsImplicit: true}
+		*feed = catalog.Feed{ID: s.config.Feeds.GenerateFeedID(), RetentionSeconds: int64(feedapi.DefaultRetention.Seconds()), IsImplicit: true}
 	}
 }
 
@@ -89,7 +87,7 @@ func (s *Server) putFeed(r *request) error {
 		return s3err.InvalidArgument.Errorf("retention_seconds is %d, and must be from %d to %d", seconds, lowest, highest)
 	}
 	if _, err := s.updateFeed(r, func(feed *catalog.Feed) {
-		enableFeed(feed)
+		s.enableFeed(feed)
 		feed.RetentionSeconds, feed.IsImplicit = cmp.Or(seconds, feed.RetentionSeconds), false
 	}); err != nil {
 		return err
@@ -105,7 +103,7 @@ func (s *Server) getFeed(r *request) error {
 		return err
 	}
 	feed := &r.bucket.Feed
-	cursors, err := s.config.Feeds.ListCursors(feed.ID)
+	cursors, err := s.config.Feeds.ListCursors(r.bucket)
 	if err != nil {
 		return err
 	}
@@ -151,7 +149,7 @@ func (s *Server) putBucketNotification(r *request) error {
 	}
 	if _, err := s.updateFeed(r, func(feed *catalog.Feed) {
 		if document != "" {
-			enableFeed(feed)
+			s.enableFeed(feed)
 		} else if feed.IsImplicit {
 			*feed = catalog.Feed{}
 		}
@@ -183,7 +181,7 @@ func (s *Server) getCursor(r *request) error {
 	if err := r.reserveMemory(cursorMemory); err != nil {
 		return err
 	}
-	stored, err := s.config.Feeds.LoadCursor(r.bucket.Feed.ID, name, prefix)
+	stored, err := s.config.Feeds.LoadCursor(r.bucket, name, prefix)
 	if err != nil {
 		return err
 	}
@@ -217,7 +215,7 @@ func (s *Server) putCursor(r *request) error {
 		err = s.checkCursorOwner(r, name, prefix)
 	}
 	if err == nil {
-		err = s.config.Feeds.StoreCursor(name, prefix, r.accessKey.ID, cursor, stored.State, r)
+		err = s.config.Feeds.StoreCursor(r.bucket, name, prefix, r.accessKey.ID, cursor, stored.State, r)
 	}
 	if err != nil {
 		return err
@@ -231,7 +229,7 @@ func (s *Server) deleteCursor(r *request) error {
 		err = s.checkCursorOwner(r, name, prefix)
 	}
 	if err == nil {
-		err = s.config.Feeds.DeleteCursor(r.bucket.Feed.ID, name, prefix, r)
+		err = s.config.Feeds.DeleteCursor(r.bucket, name, prefix, r)
 	}
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ func (c *Client) Enable(ctx context.Context, retention time.Duration) error {
 	return c.sendRequest(ctx, configurationTimeout, http.MethodPut, url.Values{feedapi.FeedSubresource: {""}}, configuration, nil)
 }
 
-// Disable ends the feed, with its events and its cursors.
+// Disable ends the feed, which deletes its events and expires its cursors.
 func (c *Client) Disable(ctx context.Context) error {
 	return c.sendRequest(ctx, configurationTimeout, http.MethodDelete, url.Values{feedapi.FeedSubresource: {""}}, nil, nil)
 }
