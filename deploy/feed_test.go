@@ -26,7 +26,7 @@ func TestFeedAlerts(t *testing.T) {
 	require.NoError(t, feed.Enable(t.Context(), 0))
 	require.NoError(t, feed.StoreCursor(t.Context(), "backup", feedapi.CursorNow))
 	require.NoError(t, feed.StoreCursor(t.Context(), "promotion", feedapi.CursorNow))
-	prometheus := startPrometheus(t, program, cluster, startReplicator(t, cluster))
+	prometheus := startPrometheus(t, program, cluster, shortenRanges, startReplicator(t, cluster))
 	prometheus.waitForResult(`sum(ecstore_feed_owned_shards) == 16`)
 	prometheus.waitForResult(`ALERTS{alertname="EcstoreFeedConsumerBehind", alertstate="firing", bucket="tiles", cursor="backup"}`)
 	prometheus.waitForResult(`min_over_time(ecstore_feed_consumer_lag_seconds{cursor="promotion"}[3s]) > 20 unless on (cursor) ALERTS`)

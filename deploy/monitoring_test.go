@@ -72,7 +72,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 	// The control plane probes ten times per timeout. With 14 servers it has no spare to use.
 	cluster.RunCommand("node", "dead-timeout", "10s")
 	startLoad(t, cluster)
-	prometheus := startPrometheus(t, program, cluster)
+	prometheus := startPrometheus(t, program, cluster, shortenRanges)
 	var servers []string
 	for _, process := range cluster.FilterByRole("storage") {
 		servers = append(servers, process.ID)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 // testRange replaces every range in a query, so that a fault ages out within the test.
 const testRange = "[4s]"
 
-// prometheusServer runs the shipped configuration with shorter durations and no other change.
+// prometheusServer runs the shipped configuration with shorter durations, lower thresholds and no other change.
 type prometheusServer struct {
 	v1.API
 	t *testing.T
@@ -42,15 +43,21 @@ func findProgram(t *testing.T, name string) string {
 	return path
 }
 
-func startPrometheus(t *testing.T, program string, cluster *devclustertest.Cluster, replicatorAddresses ...string) *prometheusServer {
+// shortenRanges lets the alerts begin and end within a test.
+func shortenRanges(rules string) string {
+	rules = regexp.MustCompile(`(_lag_seconds.*) > \d+`).ReplaceAllString(rules, "$1 > 20")
+	rules = strings.ReplaceAll(rules, "start_time_seconds < 3600", "start_time_seconds < 4")
+	return regexp.MustCompile(`\[\d+[mh]\]`).ReplaceAllString(rules, testRange)
+}
+
+func startPrometheus(t *testing.T, program string, cluster *devclustertest.Cluster, scaleRules func(string) string, replicatorAddresses ...string) *prometheusServer {
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
 	writeFile("prometheus.yml", regexp.MustCompile(`_interval: \w+`).ReplaceAll(readFile(t, "prometheus/prometheus.yml"), []byte("_interval: 1s")))
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAll(readFile(t, "prometheus/alerts.yml"), []byte("for: 1s"))
-	rules = regexp.MustCompile(`(_lag_seconds.*) > \d+`).ReplaceAll(rules, []byte("$1 > 20"))
-	writeFile("alerts.yml", regexp.MustCompile(`\[\d+[mh]\]`).ReplaceAll(rules, []byte(testRange)))
+	writeFile("alerts.yml", []byte(scaleRules(string(rules))))
 	addressesByRole := map[string][]string{"replicator": replicatorAddresses}
 	for _, role := range []string{"control", "proxy"} {
 		for _, process := range cluster.FilterByRole(role) {

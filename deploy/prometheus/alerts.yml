@@ -103,7 +103,10 @@ groups:
         annotations:
           summary: 'Writes or syncs fail on {{ $labels.instance }}. Check its disk.'
       - alert: EcstoreCorruptFragments
-        expr: increase(ecstore_storage_corrupt_fragments_total[1h]) + increase(ecstore_repair_damaged_fragments_total[1h]) > 0
+        # The second line covers the damage that a server finds before its first scrape.
+        expr: >-
+          increase(ecstore_storage_corrupt_fragments_total[1h]) + increase(ecstore_repair_damaged_fragments_total[1h]) > 0
+          or ecstore_storage_corrupt_fragments_total + ecstore_repair_damaged_fragments_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: 'Fragments on {{ $labels.instance }} failed their checksums and are being rebuilt. Check its disk.'
@@ -126,7 +129,8 @@ groups:
         annotations:
           summary: 'The change feeds are {{ $value | humanizeDuration }} behind, and their cursors can expire after a day. See `ecstore status` and the logs of the proxies.'
       - alert: EcstoreFeedGap
-        expr: sum(increase(ecstore_feed_gaps_total[1h])) > 0
+        # increase() misses what a process counts before its first scrape, which is when a proxy finds the gap of an outage.
+        expr: sum(increase(ecstore_feed_gaps_total[1h]) > 0 or ecstore_feed_gaps_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: critical}
         annotations:
           summary: 'The change feeds have lost deletions. All cursors have expired, and their consumers must synchronize again.'
