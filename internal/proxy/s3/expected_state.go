@@ -33,22 +33,11 @@ func (s *Server) parseExpectedState(r *request) error {
 	if text == stamp.Unreadable {
 		return s.prepareUnconditionalWrite(r)
 	}
-	expected, err := stamp.Parse(text)
+	seen, err := s.readExpectedState(r)
 	if err != nil {
-		return s3err.InvalidArgument.Errorf("%s: %v", stamp.ExpectedParameter, err)
-	}
-	result, err := s.config.Store.Get(object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true, NeedsStateID: true})
-	isAbsent := errors.Is(err, object.ErrNotFound)
-	if err != nil && !isAbsent {
 		return err
 	}
-	if stamp.New(computeOrigin(r.bucket, r.key), *result.StateID, isAbsent) != expected {
-		return errUnexpectedState
-	}
-	seen := result.Info
-	if hidden, isHidden := errors.AsType[*object.HiddenError](err); isHidden {
-		seen = hidden.Info
-	}
+	isAbsent := seen.Version == [16]byte{} || seen.IsHidden()
 	r.condition = &object.Condition{GetDate: metadata.GetDate, DependsOnTags: !isAbsent, Evaluate: func(current *object.Info) error {
 		if current == nil {
 			current = new(object.Info)
@@ -63,8 +52,8 @@ func (s *Server) parseExpectedState(r *request) error {
 
 // prepareUnconditionalWrite serves the expected state stamp.Unreadable, on which no condition can be evaluated.
 func (s *Server) prepareUnconditionalWrite(r *request) (err error) {
-	r.replacesUnreadable, r.condition = true, nil
-	if err := s.confirmUnreadable(r); err != nil || !r.bucket.IsVersioned() {
+	r.condition = nil
+	if _, err := s.readExpectedState(r); err != nil || !r.bucket.IsVersioned() {
 		return err
 	} else if !s.isAllowed(r.caller, r.bucket, policy.DeleteObjectVersion, r.key) {
 		return s3err.ServiceUnavailable.Errorf("the current version cannot be read, and the access key must not delete versions")
@@ -73,12 +62,33 @@ func (s *Server) prepareUnconditionalWrite(r *request) (err error) {
 	return err
 }
 
-// confirmUnreadable is called again after the body, during which a client can have written the key.
-func (s *Server) confirmUnreadable(r *request) error {
-	if r.replacesUnreadable && !s.isUnreadable(r.getStoreKey()) {
-		return errUnexpectedState
+// readExpectedState returns the present object, which may be hidden or zero. It fails unless the key has the state that r expects, if
+// any. It is called again after the body, because no condition sees a new tombstone, new headers, or the write of an unreadable key.
+func (s *Server) readExpectedState(r *request) (object.Info, error) {
+	text, hasParameter := r.query.Lookup(stamp.ExpectedParameter)
+	if !hasParameter || text == stamp.Unreadable && s.isUnreadable(r.getStoreKey()) {
+		return object.Info{}, nil
+	} else if text == stamp.Unreadable {
+		return object.Info{}, errUnexpectedState
 	}
-	return nil
+	expected, err := stamp.Parse(text)
+	if err != nil {
+		return object.Info{}, s3err.InvalidArgument.Errorf("%s: %v", stamp.ExpectedParameter, err)
+	}
+	result, err := s.config.Store.Get(object.GetRequest{Key: r.getStoreKey(), MetadataOnly: true, NeedsStateID: true})
+	isAbsent := errors.Is(err, object.ErrNotFound)
+	if err != nil && !isAbsent {
+		return object.Info{}, err
+	}
+	if stamp.New(computeOrigin(r.bucket, r.key), *result.StateID, isAbsent) != expected {
+		return object.Info{}, errUnexpectedState
+	}
+	if hidden, isHidden := errors.AsType[*object.HiddenError](err); isHidden {
+		return hidden.Info, nil
+	} else if isAbsent {
+		return object.Info{}, nil
+	}
+	return result.Info, nil
 }
 
 // confirmLoss checks stamp.LostParameter. The writer may have met an outage that has ended since, and an object that can be read
@@ -131,7 +141,7 @@ func (s *Server) verifyRefusal(storeKey string) bool {
 // getWriteVersioning lets a write from another cluster replace a version whose bytes are lost. The deletion of that version, which
 // any other write needs first, would be replicated, and destroy the last copy.
 func (s *Server) getWriteVersioning(r *request, keepsReplaced bool) *object.Versioning {
-	if r.replacesUnreadable {
+	if !r.idAfterLoss.IsZero() {
 		return nil
 	}
 	versioning := r.bucket.GetWriteVersioning(keepsReplaced)

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"crypto/md5"
 	"net/http"
 
@@ -95,7 +94,10 @@ func (s *Server) storePayload(r *request, body *payload, put object.PutRequest) 
 		}
 		if err == nil {
 			// The bucket may have been deleted while the body arrived.
-			err = cmp.Or(s.retainBucket(r.bucket), s.confirmUnreadable(r))
+			err = s.retainBucket(r.bucket)
+		}
+		if err == nil {
+			_, err = s.readExpectedState(r)
 		}
 		attributes.Envelope = r.getEnvelope()
 		return attributes.Encode(), err

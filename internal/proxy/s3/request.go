@@ -61,10 +61,8 @@ type request struct {
 	condition *object.Condition
 	// stampedWrite is nil unless the request is a write with a stamp.
 	stampedWrite *stamp.Write
-	// replacesUnreadable says that the request is an unconditional write of a key whose state cannot be read. In a versioned
-	// bucket, its version gets idAfterLoss.
-	replacesUnreadable bool
-	idAfterLoss        object.HistoryID
+	// idAfterLoss is zero unless the request replaces a version whose state cannot be read, which takes an unconditional write.
+	idAfterLoss object.HistoryID
 	// copyRunGuard is nil unless the request is a write with the token of a copy run.
 	copyRunGuard *copyrun.Guard
 	// storedSize is the size of the object or part that the request has stored, for the log.

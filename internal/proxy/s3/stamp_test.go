@@ -121,6 +121,20 @@ func TestExpectedStateReplacesTheOrderOfStamps(t *testing.T) {
 	f.requireContent("a", []byte("lower stamp"))
 }
 
+func TestExpectedStateIsCheckedAgainAfterTheBody(t *testing.T) {
+	f := newFixture(t)
+	absent := f.readStamps().Header.Get(stamp.Header)
+	var readCount atomic.Int64
+	f.injector.Store(new(func(method, _ string) error {
+		if method == "Get" && readCount.Add(1) == 2 {
+			return object.ErrOverloaded
+		}
+		return nil
+	}))
+	f.requireError(503, "SlowDown", f.sendSigned("PUT", "/tiles/a?"+stamp.ExpectedParameter+"="+absent, "restored"))
+	require.Zero(t, f.store.CountKeys())
+}
+
 func TestWriteOfAnUnreadableKeyYieldsToOneDuringItsBody(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("a", []byte("client"))
