@@ -30,6 +30,8 @@ Lifecycle rules were first to be copied as they are. The replica would then have
 
 ## Delayed writes after a gap
 
+The repetition in this section and under "Detailed rules" has since been [replaced by a registered run](bugs/delayed-write-revives-replica-key.md). Commit 93fb25c2 has it.
+
 A review found that a cursor which skips events also skips the event that would fence a delayed write. A comparison writes nothing for a key that is equal or absent on both sides, so all keys are compared again 35 minutes later.
 
 A first copy into an empty destination was exempt at first. But an earlier replicator's first PUT can still be delayed when its cursor is deleted, and the replica then kept a deleted object silently. Nothing shows that such a

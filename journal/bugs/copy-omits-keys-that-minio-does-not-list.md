@@ -8,7 +8,7 @@
 No listing shows that anything is missing.
 
 **Fix.** `--keys-from FILE` copies the keys of an inventory too. From MinIO, `--delete` fails before its first write unless the run has that flag or
-`--trust-listing`, and any other run ends with a warning. MinIO is recognized by its `Server` header, or by the owner name `minio` in a listing, because a
+`--trust-listing`, and any other run copies the listed keys and then fails. It first ended with a warning and status 0, which a script could not tell from a complete copy. MinIO is recognized by its `Server` header, or by the owner name `minio` in a listing, because a
 reverse proxy replaces the header.
 
 A wrong inventory must not look like a complete one, and a right one can name deleted keys. The run therefore fails if it finds none of the keys, or lacks one with
