@@ -12,6 +12,8 @@ import (
 
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
+	"ecstore/internal/protocol/history"
 	"ecstore/internal/testutil/virtualtime"
 )
 
@@ -86,7 +88,17 @@ func TestAbandonedChangeReplacesNoLaterMemberOfItsRound(t *testing.T) {
 	}
 }
 
-// The deletion reserves its record at the entry key, which the later PUT has never touched.
+// fullDiskKeys refuses the ballot of a deletion record.
+type fullDiskKeys struct{ history.Keys }
+
+func (k fullDiskKeys) WriteHidden(key string, envelope protocol.Envelope, headers string, condition *change.Condition) error {
+	if condition != nil {
+		return protocol.ErrNoQuorum
+	}
+	return k.Keys.WriteHidden(key, envelope, headers, nil)
+}
+
+// On full disks, the deletion reserves its record at the entry key, which the later PUT has never touched.
 //
 //mutation:requires a change of a history always probes its client
 func TestAbandonedDeletionOfTheNullVersionRemovesNoLaterPut(t *testing.T) {
@@ -105,7 +117,9 @@ func TestAbandonedDeletionOfTheNullVersionRemovesNoLaterPut(t *testing.T) {
 		abandonedClient := departedClient{responseTime: time.Now()}
 		putNullVersion("later")
 
-		_, err := p.DeleteVersion(key, object.HistoryID{}, nil, abandonedClient)
+		versions, keys := p.openHistory(key, abandonedClient)
+		versions.Keys = fullDiskKeys{keys}
+		err := versions.DeleteVersion(object.HistoryID{}, func(*protocol.State) error { return nil })
 		assert.ErrorIs(t, err, object.ErrAbandoned)
 		result, err := p.Get(object.GetRequest{Key: key})
 		require.NoError(t, err)

@@ -541,8 +541,8 @@ func (c *ConditionalChange) buildProposal() *protocol.Proposal {
 	}
 	if c.inheritsTags() {
 		inheritTags(&proposal.State, base)
-	} else if c.check.DropsAnyBase {
-		proposal.State.ID.Metadata[protocol.RegisterHeaders].SetWriter(dropsBaseWriter)
+	} else {
+		proposal.State.ID.Metadata[protocol.RegisterHeaders].SetWriter(c.chooseSuccessorWriter())
 	}
 	recordStoredTime(&proposal.State, &w.origin, c.wallNanos)
 	if c.check.CompleteProposal != nil {

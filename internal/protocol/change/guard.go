@@ -33,7 +33,7 @@ func resolveGuard(executor Executor, key string, update *Update) (*Update, error
 		options := update.options
 		options.resolvedVersion = guarded
 		return RunUpdate(executor, key, options)
-	case resolution.Result().ID.Version != guarded && !update.isInheritedBy(resolution.Result()):
+	case resolution.Result().ID.Version != guarded && !update.isInheritedBy(resolution.Result()) && !update.isReplacedWithoutGuard(resolution.Result()):
 		err = protocol.ErrGuarded
 	}
 	return update, err

@@ -13,9 +13,6 @@ import (
 // ErrReplaced is the ErrSuperseded of a Completion whose object is known to have been published before the current state.
 var ErrReplaced = fmt.Errorf("the object of the completion was replaced: %w", protocol.ErrSuperseded)
 
-// dropsBaseWriter is the writer of the header timestamp of a version with Condition.DropsAnyBase.
-const dropsBaseWriter = 1
-
 // YieldToOverwrite precedes the Run of a request without a condition of its client. It reports whether the base of an earlier attempt
 // has been replaced. The error is ErrReplaced if the completion has taken effect before the current state, which mayYield must accept.
 func (c *Completion) YieldToOverwrite(mayYield func(current *protocol.State) bool) (isOverwritten bool, _ error) {
@@ -32,7 +29,7 @@ func (c *Completion) YieldToOverwrite(mayYield func(current *protocol.State) boo
 		return false, nil
 	}
 	written := current.ID.Metadata[protocol.RegisterHeaders]
-	dropsBase := written.Writer() == dropsBaseWriter || mutation.IsDisabled("a completion precedes only a write that would have dropped it")
+	dropsBase := HasDroppedAnyBase(current) || mutation.IsDisabled("a completion precedes only a write that would have dropped it")
 	// The proposal of a write that had failed before the first attempt can be chosen after it.
 	followsClaim := written.Nanos() > claim.Base.Nanos || mutation.IsDisabled("a completion precedes only a write that follows its claim")
 	if !current.IsLive() || !dropsBase || !followsClaim || !mayYield(current) {

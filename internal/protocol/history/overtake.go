@@ -5,14 +5,11 @@ import (
 
 	"ecstore/internal/base/mutation"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 )
 
 // With a history interval, a PUT without a condition can take effect directly before another such PUT, which drops it. It then
 // needs no ballot, so the proxies do not compete for a hot head.
-
-// overtakingWriter, in the header timestamp of a head, says that its write had Replacement.MayBeOvertaken. The headers of
-// a version never change, so they have no other use for it.
-const overtakingWriter = 1
 
 // errOvertaken ends a Replace that has taken effect without a write.
 var errOvertaken = errors.New("a concurrent write has replaced the version in its interval")
@@ -24,7 +21,7 @@ func (r *replacer) isOvertakenBy(head *protocol.State) bool {
 	} else if r.firstHead == nil {
 		r.firstHead = new(head.ID.Version)
 	}
-	isPlain := head.ID.Metadata[protocol.RegisterHeaders].Writer() == overtakingWriter || mutation.IsDisabled("only a plain write overtakes another")
+	isPlain := change.HasDroppedAnyBase(head) || mutation.IsDisabled("only a plain write overtakes another")
 	if !head.IsVisible() || getID(head).IsNull() || !isPlain || head.ID.Version == *r.firstHead {
 		return false
 	}
