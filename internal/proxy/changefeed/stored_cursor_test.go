@@ -3,9 +3,11 @@ package changefeed
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/s3api/feedapi"
+	"ecstore/internal/testutil/knownissue"
 )
 
 // readFromStoredCursor returns the error of a consumer that resumes at the stored cursor "hook".
@@ -86,4 +88,18 @@ func TestCursorEntersTheCatalogOnlyAtVersion5(t *testing.T) {
 		require.NoError(t, f.storeCursor(p, "hook", "", cursor))
 		require.EqualValues(t, "hook=", f.getBucket().Cursors)
 	})
+}
+
+func TestKnownIssueCursorOfVersion4VanishesWithItsFeed(t *testing.T) {
+	var err error
+	runFixture(t, func(f *fixture) {
+		p := f.startProxy("a")
+		p.store.isAtVersion4.Store(true)
+		require.NoError(f.t, f.storeCursor(p, "hook", "", f.enableFeed(p, "tiles", "F")))
+		p.store.isAtVersion4.Store(false)
+		f.setFeed("tiles", "")
+		f.enableFeed(p, "tiles", "G")
+		err = f.readFromStoredCursor(p, "")
+	})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, errTrimmed) })
 }
