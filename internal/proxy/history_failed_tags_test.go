@@ -15,12 +15,14 @@ import (
 	"ecstore/internal/testutil/virtualtime"
 )
 
+func acceptState(*protocol.State) error { return nil }
+
 // commitPostdatedTags updates only the store key key, while the clocks of all servers are an hour ahead.
 func commitPostdatedTags(t *testing.T, p *Proxy, cluster *storagetest.Cluster, key string) {
 	cluster.WallClock.Store(new(func() time.Time { return time.Now().Add(time.Hour) }))
 	defer cluster.WallClock.Store(new(time.Now))
 	// Any bound keeps the update from proposing the time of the proxy.
-	_, err := (&historyKeys{proxy: p}).UpdateTags(key, "failed", protocol.NewMetadataTimestamp(1, 0), func(*protocol.State) error { return nil })
+	_, err := (&historyKeys{proxy: p}).UpdateTags(key, "failed", protocol.NewMetadataTimestamp(1, 0), acceptState, acceptState)
 	require.NoError(t, err)
 }
 

@@ -21,6 +21,8 @@ type UpdateOptions struct {
 	Writer uint64
 	// TagBound is exceeded by the new timestamp of RegisterTags.
 	TagBound protocol.MetadataTimestamp
+	// OnReserve, if not nil, gets the state that the Update is about to reserve, before its client is checked. It must not block.
+	OnReserve func(protocol.State)
 
 	// isQueryOnly ends the Update once it has chosen its state, which it neither reserves nor commits.
 	isQueryOnly bool
@@ -253,6 +255,9 @@ func (u *Update) advanceQuery() {
 	if state.ID.AllowsDeltaCommit() {
 		// The version is committed, so a healthy slot rarely lacks it and needs a second commit.
 		u.deltaSlots = protocol.AllSlots &^ u.Slow &^ u.NonVoters
+	}
+	if u.options.OnReserve != nil {
+		u.options.OnReserve(state)
 	}
 	u.startReservation(state, protocol.Reservation{Update: state.ID})
 }

@@ -192,3 +192,28 @@ func TestSearchForADeletedNullVersionEndsUnderOverwrites(t *testing.T) {
 	_, _, err := (&History{Keys: keys, HeadKey: "b/a"}).FindVersion(protocol.HistoryID{})
 	require.ErrorIs(t, err, protocol.ErrNotFound)
 }
+
+// A suspended write crashes before it deletes the noncurrent null version.
+//
+//mutation:requires a null head hides the null entries
+//mutation:requires the older null versions are deleted before a null head is archived
+func TestReplacedNullVersionStaysAbsentWithoutItsCleanup(t *testing.T) {
+	s := newScript(t, 0)
+	s.writeUnversioned("first")
+	s.runRequest((*request).putObject)
+	s.versioning.WritesNull = true
+	s.runRequest(func(r *request) {
+		r.history.Keys = unlistableKeys{r.simulatedKeys}
+		r.putObject()
+	})
+	require.True(t, s.getEntry(s.versions[0]).IsVisible())
+	s.runRequest((*request).listVersions)
+	s.versioning.WritesNull = false
+	s.runRequest((*request).putObject)
+}
+
+type unlistableKeys struct{ Keys }
+
+func (unlistableKeys) List(object.ListRequest) (object.ListPage, error) {
+	return object.ListPage{}, protocol.ErrDeadline
+}

@@ -21,9 +21,17 @@ func (s script) updateTags(v *version) {
 	require.Equal(s.t, v.tags, s.findStored(v).ID.Metadata[protocol.RegisterTags])
 }
 
-// crashUpdate leaves the effect of an update of v whose proxy crashes directly after its first commit.
+// stalledKeys has confirmed each update long before its commit, so a copy of the version may have begun since.
+type stalledKeys struct{ Keys }
+
+func (k stalledKeys) UpdateTags(key, tags string, bound protocol.MetadataTimestamp, check, _ func(*protocol.State) error) (*protocol.State, error) {
+	return k.Keys.UpdateTags(key, tags, bound, check, func(*protocol.State) error { return nil })
+}
+
+// crashUpdate leaves the effect of a stalled update of v whose proxy crashes directly after its first commit.
 func (s script) crashUpdate(v *version) {
 	s.runRequest(func(r *request) {
+		r.history.Keys = stalledKeys{r.simulatedKeys}
 		_, _, err := r.history.commitTags(&v.id, r.beginUpdate())
 		require.NoError(s.t, err)
 		r.recordEnd()
@@ -84,5 +92,40 @@ func TestFailedUpdateOfTheEntryReplacesNoLaterOneOfThePromotedHead(t *testing.T)
 		s.updateTags(promoted)
 		s.runRequest((*request).putVersion)
 		return isInterrupted
+	})
+}
+
+//mutation:requires a tag update settles the key
+func TestPromotionKeepsTheTagsOfAStalledUpdate(t *testing.T) {
+	visitSteps(func(stepIndex int) bool {
+		s := newScript(t, 2)
+		s.crashDeletion(s.versions[1])
+		return s.interruptRequest(func(r *request) {
+			_, err := r.history.settle()
+			require.NoError(t, err)
+		}, stepIndex, func() {
+			s.runRequest(func(r *request) {
+				r.history.Keys = stalledKeys{r.simulatedKeys}
+				r.updateTagsOf(&s.versions[0].id)
+			})
+		})
+	})
+}
+
+//mutation:requires an update of an entry follows a running promotion
+func TestTagsOfAnEntryDoNotGoBackAtItsPromotion(t *testing.T) {
+	visitSteps(func(stepIndex int) bool {
+		s := newScript(t, 2)
+		s.awaitsUpdates = true
+		s.crashDeletion(s.versions[1])
+		return s.interruptRequest(func(r *request) {
+			_, err := r.history.settle()
+			require.NoError(t, err)
+		}, stepIndex, func() {
+			s.runRequest(func(r *request) {
+				_, _, err := r.history.commitTags(&s.versions[0].id, r.beginUpdate())
+				require.NoError(t, err)
+			})
+		})
 	})
 }
