@@ -93,7 +93,7 @@ The target is 10,000 keys a second. The same script restores 20,000 keys with `-
 **A restored key takes about 200 messages and two conditional writes in sequence,** so even 32 busy cores could not exceed 8,700 keys a second. A larger cluster would next meet the listing, whose pages are sequential, at about 10,000.
 Commands for several prefixes can run at once.
 
-These runs preceded the placeholders, which a write needs to keep a head that can be dropped. With them, a restore of 5,000 keys took 291 requests per key in a bucket with an interval, and 195 without one. That was not timed.
+These runs preceded the [pending entries](bugs/dropped-version-keeps-old-tags.md), with which every write that keeps a head also renews its entry.
 
 The rate was 3,000 to 3,200 for null versions before these three changes, which were not timed separately:
 

@@ -1,11 +1,10 @@
 # A history interval dropped the null version of a suspension
 
-**Found by** a review of the placeholders, and confirmed on real processes. A PUT to a suspended bucket, `versioning enable --history-interval 24h` and a second PUT left only the second version.
-The manual promises that an interval keeps an object that was written without one.
+**Found by** a model's review, and confirmed on real processes. A PUT to a suspended bucket, `versioning enable --history-interval 24h` and a second PUT left only the second version.
 
-**Cause.** The write asked whether the head needs a [placeholder](dropped-version-keeps-old-tags.md). That is true for every null version, because a suspended write can drop it.
-The seeded test missed the loss, because its model let an interval drop any version of the same interval.
+**Cause.** An interval dropped every head whose ID was from the same interval, and the seeded test's model allowed that. Once a [null head hides the null entries](suspension-leaves-null-versions.md), such a drop also revives an older null version.
 
-**Fix.** An interval drops only a delete marker, or a version whose ID says that it was written with an interval. The first write after a suspension therefore copies the head. The model now has that rule too.
+**Fix.** An interval never drops a null head, so the first write after a suspension copies it. A bit in the version ID also kept every version that was written without an interval, and was removed with the
+[placeholders](dropped-version-keeps-old-tags.md) that needed it.
 
-**Test.** `TestIntervalKeepsTheNullVersionOfASuspension`.
+**Test.** `TestRandomSchedules`, with the mutant `an interval keeps a null head`.
