@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -23,21 +22,6 @@ func (b *byteSize) Set(text string) error {
 		return fmt.Errorf("%q is not a size such as 4096 or 64MiB", text)
 	}
 	*b = byteSize(size)
-	return nil
-}
-
-// singleValue is a flag value that refuses a repetition, which would otherwise replace it without notice, and an empty text.
-type singleValue string
-
-func (v *singleValue) String() string { return string(*v) }
-
-func (v *singleValue) Type() string { return "string" }
-
-func (v *singleValue) Set(text string) error {
-	if *v != "" || text == "" {
-		return errors.New("the flag takes exactly one value that is not empty")
-	}
-	*v = singleValue(text)
 	return nil
 }
 

@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newProfileTokenCommand(), newRoutesCommand())
 	root.AddCommand(newVersionCommand())
 	root.AddCommand(newVersioningCommand(), newRestoreObjectsCommand())
+	checkStringFlags(root)
 	return root
 }
 

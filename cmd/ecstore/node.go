@@ -143,6 +143,14 @@ func newNodeReplaceCommand() *cobra.Command {
 	command.Flags().StringVar(&successor.Name, "with", "", "name of a new server to add in the same change")
 	addNodeFlags(command, &successor)
 	command.MarkFlagsRequiredTogether("with", "address", "admin-address")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, field := range operator.NodeFields {
+			if successor.Name == "" && command.Flags().Changed(field.Name) {
+				return fmt.Errorf("--%s describes the new server, so it needs --with", field.Name)
+			}
+		}
+		return validateWeight(successor.Weight)
+	}
 	command.ValidArgsFunction = completeNodeNames
 	return command
 }

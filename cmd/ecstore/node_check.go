@@ -43,8 +43,8 @@ func newNodeCheckCommand(name, short, action string, query *operator.HealthQuery
 
 // addSelectionFlags leaves selection.Names, which are the command's arguments, to the caller.
 func addSelectionFlags(command *cobra.Command, selection *health.Selection) {
-	command.Flags().Var((*singleValue)(&selection.Rack), "rack", "also select every server in this rack")
-	command.Flags().Var((*singleValue)(&selection.Host), "host", "also select every server on this host")
+	command.Flags().StringVar(&selection.Rack, "rack", "", "also select every server in this rack")
+	command.Flags().StringVar(&selection.Host, "host", "", "also select every server on this host")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("rack", completeNodeField(func(node placement.Node) string { return node.Rack })))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("host", completeNodeField(func(node placement.Node) string { return node.GetHost() })))
 	command.ValidArgsFunction = completeNodeNames

@@ -49,6 +49,7 @@ func newOperatorCommand(use, short string, validateArguments cobra.PositionalArg
 	flags.String("secret-file", os.Getenv("ECSTORE_SECRET_FILE"), "file that holds the cluster secret ($ECSTORE_SECRET_FILE)")
 	flags.Bool("json", false, "print JSON")
 	command.MarkFlagsMutuallyExclusive("dir", "control")
+	command.MarkFlagsMutuallyExclusive("dir", "secret-file")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
 }

@@ -68,7 +68,7 @@ func (h *harness) checkAddressChange() {
 	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0"), "at least one of the flags")
 	require.ErrorContains(t, h.tryCommand("node", "update", "storage-99", "--weight", "1"), "does not exist")
 	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--weight", "0"), "weight must be at least 1")
-	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--admin-address", ""), "is not HOST:PORT")
+	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--admin-address", "host"), "is not HOST:PORT")
 	require.ErrorContains(t, h.tryCommand("node", "update", "storage-0", "--address", before[1].Address), "repeats the name or address")
 
 	var moved []placement.Node
