@@ -217,6 +217,9 @@ func confirmLoss(ctx context.Context, s *operatorSession, loss *operator.Loss) e
 	fmt.Fprintf(s.errorOutput, "%d partitions refuse writes, and %d of their objects are unreadable. %d lost records of the catalog, of multipart uploads and of change feeds will be replaced.\n"+
 		"Writes that only those disks knew of will be lost. If such a disk can still be read, start its server first: afterwards it must never run on its old directory.\n",
 		len(loss.Partitions), loss.UnreadableObjects, len(loss.HiddenKeys))
+	if count := len(loss.UnconfirmedPartitions); count > 0 {
+		fmt.Fprintf(s.errorOutput, "%d other partitions have unreadable objects whose last write was interrupted by the loss. Those writes will count as finished.\n", count)
+	}
 	if err := s.askConfirmation(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}

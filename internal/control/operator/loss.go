@@ -49,6 +49,8 @@ type Loss struct {
 	SilentServers []string `json:"silent_servers,omitempty"`
 	// SilentServerObjects counts the unreadable objects of the partitions of SilentServers.
 	SilentServerObjects int `json:"silent_server_objects,omitempty"`
+	// UnconfirmedPartitions holds the partitions that accept writes, and have unreadable keys whose latest write AcceptLoss has to confirm.
+	UnconfirmedPartitions []protocol.PartitionID `json:"unconfirmed_partitions,omitempty"`
 	// SkippedPartitions holds the partitions that refuse writes and have a server that is neither working nor removed.
 	SkippedPartitions []protocol.PartitionID `json:"skipped_partitions,omitempty"`
 	// SkipReason names those servers for the last of SkippedPartitions.
@@ -68,7 +70,7 @@ type Loss struct {
 
 // IsEmpty reports whether there is nothing for an operator to confirm.
 func (l *Loss) IsEmpty() bool {
-	return len(l.Partitions)+len(l.HiddenKeys)+len(l.silentIDs) == 0 && l.Catalog == nil
+	return len(l.Partitions)+len(l.UnconfirmedPartitions)+len(l.HiddenKeys)+len(l.silentIDs) == 0 && l.Catalog == nil
 }
 
 // FindLoss fails if it finds no loss only because servers are down that may return, or if a write is known only to failing servers.
@@ -108,6 +110,12 @@ func (o *Operator) FindLoss(ctx context.Context, credentials *security.Credentia
 		if isBlocked {
 			loss.Partitions, loss.UnreadableObjects = append(loss.Partitions, partition), loss.UnreadableObjects+unreadableCount
 			loss.addDependentKeys(cluster, partition, dependentKeys)
+		} else if unreadableCount > 0 && hasCaughtUp {
+			if commitCount, err := prober.scanLostCommits(ctx, cluster, partition, true); err != nil {
+				return nil, err
+			} else if commitCount > 0 {
+				loss.UnconfirmedPartitions = append(loss.UnconfirmedPartitions, partition)
+			}
 		}
 		if isBlocked || unreadableCount > 0 {
 			loss.addSilentServers(cluster, partition, silent, unreadableCount)
@@ -142,7 +150,7 @@ func (l *Loss) addDependentKeys(cluster *health.Cluster, partition protocol.Part
 	l.RequiredServers = slices.Compact(l.RequiredServers)
 }
 
-// AcceptLoss returns once the partitions of loss take writes. It deletes nothing, and can be repeated.
+// AcceptLoss returns once the partitions of loss take writes. It deletes no readable object, and can be repeated.
 func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credentials, loss *Loss) error {
 	if err := o.HoldReplay(ctx, loss); err != nil {
 		return err
@@ -181,6 +189,9 @@ func (o *Operator) AcceptLoss(ctx context.Context, credentials *security.Credent
 			}
 		}
 		if pendingCount == 0 {
+			if err := prober.confirmLostCommits(ctx, cluster, loss.UnconfirmedPartitions); err != nil {
+				return err
+			}
 			return prober.promoteNonEmptyReplicas(ctx, cluster, loss.Partitions, func(p *health.Partition) protocol.SlotSet { return p.Voters })
 		}
 		if time.Now().After(deadline) {
@@ -273,8 +284,11 @@ func (o *Operator) abandonRemovedHolders(ctx context.Context, prober *Prober, cl
 	})
 }
 
-// promoteNonEmptyReplicas sends wire.MessageAcceptLoss to the selected slots of each of partitions.
+// promoteNonEmptyReplicas sends wire.MessageAcceptLoss to the selected slots of each of partitions, once those cannot outvote a lost write.
 func (p *Prober) promoteNonEmptyReplicas(ctx context.Context, cluster *health.Cluster, partitions []protocol.PartitionID, selectSlots func(*health.Partition) protocol.SlotSet) error {
+	if err := p.confirmLostCommits(ctx, cluster, partitions); err != nil {
+		return err
+	}
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentPromotions)
 	for _, partition := range partitions {
