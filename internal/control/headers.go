@@ -10,7 +10,7 @@ import (
 	"ecstore/internal/base/format"
 )
 
-// The gRPC headers with which a process identifies itself. Version 1 sends none.
+// The gRPC headers with which a process identifies itself. Version 1 sends none. Since version 5, a member also responds with VersionHeader.
 const (
 	VersionHeader    = "ecstore-version"
 	ClusterIDHeader  = "ecstore-cluster-id"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 )
@@ -47,4 +48,21 @@ func (g *requestGate) close() {
 	g.markClosed()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+}
+
+// recoverRemovedStatus is a grpc.UnaryServerInterceptor. etcd runs for a second after the removal of its member, and panics
+// if it is asked for its status meanwhile.
+func (s *Server) recoverRemovedStatus(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+	if _, isStatus := request.(*etcdserverpb.StatusRequest); isStatus {
+		defer func() {
+			if cause := recover(); cause != nil {
+				<-s.filter.started
+				if !s.etcd.Server.IsIDRemoved(uint64(s.etcd.Server.MemberID())) {
+					panic(cause)
+				}
+				err = rpctypes.ErrGRPCStopped
+			}
+		}()
+	}
+	return handler(ctx, request)
 }

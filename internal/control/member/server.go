@@ -49,6 +49,8 @@ type Options struct {
 	OpenLog LogOpener
 	// skipsLogComparisons lets a test decide when an outdated catalog is noticed.
 	skipsLogComparisons bool
+	// omitsVersionHeader lets a test run a member that looks like an older release.
+	omitsVersionHeader bool
 	// quotaBytes defaults to defaultQuotaBytes.
 	quotaBytes int64
 }
@@ -66,6 +68,7 @@ type Server struct {
 	credentials              *security.Credentials
 	openLog                  LogOpener
 	skipsLogComparisons      bool
+	omitsVersionHeader       bool
 	confirmation             logConfirmation
 	// monitor is nil unless the member leads.
 	monitor atomic.Pointer[monitor]
@@ -96,9 +99,9 @@ func StartServer(ctx context.Context, options Options) (*Server, error) {
 	verifier := newDatabaseVerifier(config.Dir)
 	s := &Server{
 		gate: newRequestGate(), filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory,
-		credentials: options.Credentials, openLog: options.OpenLog, skipsLogComparisons: options.skipsLogComparisons,
+		credentials: options.Credentials, openLog: options.OpenLog, skipsLogComparisons: options.skipsLogComparisons, omitsVersionHeader: options.omitsVersionHeader,
 	}
-	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.gate.admitRequest, filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.gate.admitRequest, s.recoverRemovedStatus, s.addVersionHeader, filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
 	config.UserHandlers = map[string]http.Handler{operator.HealthPath: http.HandlerFunc(s.serveHealth)}
 	if err := verifier.loadChecksums(); err != nil {
 		return nil, err
@@ -116,8 +119,8 @@ func StartServer(ctx context.Context, options Options) (*Server, error) {
 	})
 	filter.local = control.Database{Etcd: v3client.New(etcd.Server)}
 	filter.startError = verifier.verifyDatabase(etcd.Server)
-	close(filter.started)
 	s.etcd, s.local = etcd, filter.local
+	close(filter.started)
 	if filter.startError != nil {
 		s.stop()
 		return nil, filter.startError

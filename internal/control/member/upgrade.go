@@ -27,8 +27,8 @@ import (
 // catalog's log can be written. Once the log has a snapshot of the catalog, the cluster version rises to the latest. A cluster that
 // had a version below 3 also waits for repair before that last step, as upgrade_repair.go explains.
 
-// runUpgrade registers this member and, while it leads, advances the upgrade. It returns when ctx
-// ends or the cluster has format.Latest.
+// runUpgrade registers this member and, while it leads, advances the upgrade. Once the cluster
+// has format.Latest, it keeps older members out until ctx ends.
 func (s *Server) runUpgrade(ctx context.Context) {
 	u := upgrader{DB: catalogdb.DB{Database: s.local}, openLog: s.openLog, monitor: &s.monitor}
 	u.MaintainRegistration(ctx, control.FormatControlKey(uint64(s.etcd.Server.MemberID())), func() (_, _ format.Version) {
@@ -51,6 +51,7 @@ func (s *Server) runUpgrade(ctx context.Context) {
 		if err := blockOlderReleases(s.directory); err != nil {
 			slog.Warn("an older release could still start this member", "error", err)
 		}
+		s.runMemberChecks(ctx)
 	}
 }
 

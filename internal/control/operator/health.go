@@ -185,6 +185,10 @@ func (o *Operator) describeControlPlane(ctx context.Context, status *ClusterStat
 			status.Problems = append(status.Problems, health.Problem{Code: "control-member-down", Message: "control member " + cmp.Or(member.Name, member.PeerAddress) + " does not answer, or is cut off from the others"})
 		}
 	}
+	if count := len(status.ControlMembers); count%2 == 0 {
+		message := fmt.Sprintf("the control plane has %d members, and tolerates no more failures than with %d: run `ecstore control member add`, and start that member with the current release", count, count-1)
+		status.Problems = append(status.Problems, health.Problem{Code: "control-member-missing", Message: message})
+	}
 	for _, alarm := range alarms.Alarms {
 		message := fmt.Sprintf("the control plane refuses changes: member %x has raised etcd's alarm %s", alarm.MemberID, alarm.Alarm)
 		status.Problems = append(status.Problems, health.Problem{Code: "control-alarm", Message: message})
