@@ -61,6 +61,10 @@ func restoreCluster(ctx context.Context, s *operatorSession, path, nodesFile str
 	if err := replayCatalogLog(ctx, s, false); err != nil {
 		fmt.Fprintln(s.errorOutput, "The buckets and keys are not up to date yet:", err)
 	}
+	if restored, err := s.ReadCatalog(ctx); err == nil && restored.Catalog.LogSequence == 0 {
+		fmt.Fprintf(s.errorOutput, "%s is from cluster version 1, at which the servers keep no copy of new buckets and keys. If some may be newer than the file, "+
+			"do not resume: copy the control-cache.json of a proxy, and restore that instead.\n", path)
+	}
 	return s.printMessage(map[string]any{"membership_paused": true}, "Restored. Run `ecstore control resume` once the storage servers have reconnected.")
 }
 

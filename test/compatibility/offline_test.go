@@ -88,8 +88,9 @@ func TestOfflineUpgradeWithOneServerDown(t *testing.T) {
 	})
 }
 
-// restoreControlPlane replaces the control plane by an empty one of this checkout, and restores the backup at path.
-func (u *upgrade) restoreControlPlane(path string) {
+// restoreControlPlane replaces the control plane by an empty one of this checkout, and restores the backup at path. It returns the
+// output of `control restore`.
+func (u *upgrade) restoreControlPlane(path string) (output string) {
 	u.t.Helper()
 	members := u.listNames(clusterfile.RoleControl)
 	u.installBinary(u.current, members...)
@@ -97,9 +98,10 @@ func (u *upgrade) restoreControlPlane(path string) {
 		require.NoError(u.t, os.RemoveAll(filepath.Join(u.GetProcess(name).DataDirectory, "etcd")))
 	}
 	u.Restart(members...)
-	u.repeatCommand(u.current, "control", "restore", path)
+	output = u.repeatCommand(u.current, "control", "restore", path)
 	u.repeatCommand(u.current, "control", "resume")
 	u.waitForVersion(format.Latest)
+	return output
 }
 
 func TestBackupOfAReleaseIsRestoredDuringAndAfterTheUpgrade(t *testing.T) {
@@ -113,7 +115,10 @@ func TestBackupOfAReleaseIsRestoredDuringAndAfterTheUpgrade(t *testing.T) {
 		u.installBinary(u.current, u.listAllNames()...)
 		require.NoError(u.t, os.RemoveAll(u.GetProcess("proxy-0").DataDirectory))
 		u.Restart(u.listNames(clusterfile.RoleStorage)...)
-		u.restoreControlPlane(backupPath)
+		output := u.restoreControlPlane(backupPath)
+		if u.version == format.Version1 {
+			require.Contains(u.t, output, "is from cluster version 1")
+		}
 		u.Restart("proxy-0")
 		u.requireServedManifest(expected)
 		require.NotContains(u.t, u.RunCommand("key", "list", "--json"), revokedEarly.ID)
@@ -126,7 +131,7 @@ func TestBackupOfAReleaseIsRestoredDuringAndAfterTheUpgrade(t *testing.T) {
 		expectedBucket, err := u.operator.ReadBucket(u.t.Context(), "newer")
 		require.NoError(u.t, err)
 
-		u.restoreControlPlane(backupPath)
+		require.NotContains(u.t, u.restoreControlPlane(backupPath), "is from cluster version 1")
 		require.Equal(u.t, expectedKeys, u.RunCommand("key", "list", "--json"))
 		restoredBucket, err := u.operator.ReadBucket(u.t.Context(), "newer")
 		require.NoError(u.t, err)
