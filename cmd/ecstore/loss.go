@@ -23,6 +23,7 @@ import (
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy"
 	"ecstore/internal/rpc"
+	"ecstore/internal/s3api/metadata"
 	"ecstore/internal/s3api/versionapi"
 )
 
@@ -32,7 +33,9 @@ type unreadableObject struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
 	// VersionID is empty in an unversioned bucket, and for a current version from before versioning.
-	VersionID string               `json:"version_id,omitempty"`
+	VersionID string `json:"version_id,omitempty"`
+	// ETag is for the If-Match of the request that replaces the object, which must not undo a later write. It is empty for a hidden record.
+	ETag      string               `json:"etag,omitempty"`
 	Partition protocol.PartitionID `json:"partition"`
 	Fragments int                  `json:"fragments"`
 	HasQuorum bool                 `json:"has_quorum"`
@@ -101,24 +104,28 @@ func printUnreadable(s *operatorSession, keys iter.Seq2[operator.UnreadableKey, 
 		for _, name := range key.AbandonedServers {
 			abandonedServers[name] = true
 		}
-		storeKey, versionField := key.Key, ""
+		storeKey, optionalFields := key.Key, ""
 		if headKey, id, isEntry := object.ParseEntryKey(key.Key); isEntry {
 			storeKey, line.VersionID = headKey, versionapi.FormatID(id)
 		} else if !key.HistoryID.IsZero() {
 			line.VersionID = versionapi.FormatID(key.HistoryID)
 		}
 		if line.VersionID != "" {
-			versionField = " version_id=" + line.VersionID
+			optionalFields = " version_id=" + line.VersionID
 		}
 		if bucket, objectKey, isObject := catalog.ParseKey(storeKey); isObject {
 			line.Bucket, line.Key = bucket, objectKey
+			if attributes, err := metadata.DecodeAttributes(key.Attributes); err == nil {
+				line.ETag = attributes.FormatETag()
+				optionalFields += " etag=" + line.ETag
+			}
 		}
 		count++
 		if s.useJSON {
 			err = json.NewEncoder(s.output).Encode(line)
 		} else {
 			_, err = fmt.Fprintf(s.output, "bucket=%s key=%q partition=%d fragments=%d has_quorum=%t may_recover=%t%s\n",
-				line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover, versionField)
+				line.Bucket, line.Key, line.Partition, line.Fragments, line.HasQuorum, line.MayRecover, optionalFields)
 		}
 		if err != nil {
 			return err

@@ -1,8 +1,10 @@
 package health
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -82,4 +84,27 @@ func TestAcceptLossKeepsAWriteWithoutConfirms(t *testing.T) {
 			require.NotContains(t, h.listUnreadableKeys(), "unconfirmed")
 		})
 	}
+}
+
+func TestDeletionOfAListedObjectSparesItsOverwrite(t *testing.T) {
+	h := startHarness(t, 14)
+	h.putObjectsWithoutWholeCopies()
+	h.wipeServers(formatNames(0, 5)...)
+	h.waitForVoters(formatNames(0, 5)...)
+	h.RunCommand("repair", "accept-loss", "--yes")
+	etags := map[string]string{}
+	for line := range strings.Lines(h.RunCommand("object", "list-unreadable", "--json")) {
+		var object struct{ Key, ETag string }
+		require.NoError(t, json.Unmarshal([]byte(line), &object))
+		etags[object.Key] = object.ETag
+	}
+	deleteListed := func(key string) error {
+		require.NotEmpty(t, etags[key])
+		_, err := h.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: aws.String(bucket), Key: &key, IfMatch: aws.String(etags[key])})
+		return err
+	}
+	require.NoError(t, h.putObject("0"))
+	require.ErrorContains(t, deleteListed("0"), "PreconditionFailed")
+	require.NoError(t, h.getObject("0"))
+	require.NoError(t, deleteListed("1"))
 }
