@@ -222,8 +222,7 @@ func TestProxyCrashBetweenPhases(t *testing.T) {
 			m.setFaults(fault.Settings{}, m.servers[11:]...)
 			m.readAllKeys(m.clients[0])
 			m.waitUntilRepaired()
-			m.Kill(m.servers[:4]...)
-			m.readAllKeys(m.clients[uncachedProxy])
+			m.readAllKeysWithout(m.servers[:4])
 		})
 	}
 }

@@ -93,6 +93,51 @@ func (c *cluster) requireCompleteObjects() (count int) {
 }
 
 // hasAllFragments ignores the remains of failed writes, which are collected later.
+// readAllKeysWithout kills the named servers, and reads every key. A whole copy serves a small object that lacks
+// fragments, so it first requires 10 indexes on the other servers.
+func (c *cluster) readAllKeysWithout(names []string) {
+	for _, report := range c.inspectKeys(c.listRequestedKeys()) {
+		if dependsOnServers(report, names) {
+			encoded, _ := json.Marshal(report)
+			c.t.Errorf("an object has fewer than 10 fragments without %v: %s", names, encoded)
+		}
+	}
+	c.Kill(names...)
+	c.logEvent("final reads without %v", names)
+	c.readAllKeys(c.clients[uncachedProxy])
+}
+
+// dependsOnServers reports whether the version that 10 slots have is live, and has fewer than 10 indexes without the named servers.
+// A slot that has not answered counts as having its fragment.
+func dependsOnServers(report *inspect.Report, names []string) bool {
+	markerCounts := map[string]int{}
+	for _, slot := range report.Slots {
+		if slot.Marker != nil && !slot.Marker.Deleted {
+			markerCounts[slot.Marker.Version]++
+		}
+	}
+	for version, markerCount := range markerCounts {
+		indexes := map[int]bool{}
+		for _, slot := range report.Slots {
+			if slices.Contains(names, slot.Node) {
+				continue
+			}
+			if slot.Error != "" {
+				indexes[slot.Slot] = true
+			}
+			for _, fragment := range slot.Fragments {
+				if fragment.Version == version {
+					indexes[fragment.Index] = true
+				}
+			}
+		}
+		if markerCount >= dataFragmentCount && len(indexes) < dataFragmentCount {
+			return true
+		}
+	}
+	return false
+}
+
 func hasAllFragments(report *inspect.Report) bool {
 	return !slices.ContainsFunc(report.Slots, func(source inspect.SlotReport) bool {
 		isLive := source.Marker != nil && source.Marker.Confirmed && !source.Marker.Deleted

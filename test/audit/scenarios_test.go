@@ -102,9 +102,7 @@ func (c *cluster) runScenario(injectFaults func(*cluster)) {
 	// After repair, any 10 servers must suffice for every key.
 	c.waitUntilRepaired()
 	c.shuffleServers()
-	c.Kill(c.servers[:4]...)
-	c.logEvent("final reads without %v", c.servers[:4])
-	c.readAllKeys(c.clients[uncachedProxy])
+	c.readAllKeysWithout(c.servers[:4])
 	c.drainFeed()
 	c.checkUsage()
 }

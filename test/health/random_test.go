@@ -67,6 +67,8 @@ type faultRun struct {
 	// unaffected holds the servers without a fault in this round.
 	unaffected []string
 	counts     map[string]int
+	// healthyMapVersion is that of the latest status that was ok.
+	healthyMapVersion uint64
 }
 
 // TestAnswersHoldUnderRandomFaults checks each "ok" against the servers' records, and stops what
@@ -81,7 +83,12 @@ func TestAnswersHoldUnderRandomFaults(t *testing.T) {
 				r.runRound(formatNames(0, nodeCount))
 			}
 			r.unaffected = formatNames(0, nodeCount)
-			require.True(t, r.tryStop(protocol.MaxUnavailableSlots), "a healthy cluster refused a stop")
+			// A server that its timeout has replaced can get its slots back after the health is ok, and then catches up.
+			for attempt := 0; !r.tryStop(protocol.MaxUnavailableSlots); attempt++ {
+				require.NotEqual(t, r.healthyMapVersion, r.getStatus().MapVersion, "a healthy cluster refused a stop")
+				require.Less(t, attempt, protocol.MaxUnavailableSlots, "the map keeps changing")
+				r.waitUntil("health ok", r.checkStatus)
+			}
 			require.Positive(t, r.counts["not ok"])
 			t.Log("totals:", r.counts)
 		})
@@ -103,9 +110,13 @@ func (r *faultRun) runRound(names []string) {
 		endings = append(endings, drawn.begin(r.harness, name))
 		r.checkStatus()
 	}
+	// These objects lack fragments. They get no whole copy, which would serve them after a wrongly approved stop.
+	usualRepeatCount := r.repeatCount
+	r.repeatCount = protocol.MaxCopySize / 16
 	for range 2 * r.random.IntN(4) {
 		require.NoError(r.t, r.putObject(fmt.Sprint(r.random.IntN(objectCount))))
 	}
+	r.repeatCount = usualRepeatCount
 	r.checkAnswers(1)
 	for _, end := range endings {
 		end()
@@ -148,6 +159,7 @@ func (r *faultRun) checkStatus() (isOK bool) {
 	}
 	require.NoError(r.t, r.putObject("probe"), "health is ok")
 	r.counts["ok"]++
+	r.healthyMapVersion = status.MapVersion
 	return true
 }
 
@@ -156,6 +168,7 @@ func (r *faultRun) tryStop(count int) (isApproved bool) {
 	names := r.unaffected[:count]
 	if err := r.tryCommand(append([]string{"node", "ok-to-stop", "--max-unavailable", "4"}, names...)...); err != nil {
 		require.ErrorContains(r.t, err, "Not safe to stop")
+		r.t.Log("refused to stop", names, err)
 		r.counts["refused stop"]++
 		return false
 	}
