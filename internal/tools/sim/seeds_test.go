@@ -2,14 +2,24 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// In this seed a completion is still running when overwriteUnreadableKeys reaches the record of its upload.
+// A completion is still running when overwriteUnreadableKeys reaches the record of its upload.
 func TestFinalOverwriteOfUploadRecordWaitsForCompletions(t *testing.T) {
-	_, violation := RunSeed(970346888, nil)
-	require.Nil(t, violation)
+	runUploadScript(t, func(s *script, u *upload) {
+		u.recordKey.mayBeUnreadable = true
+		var completion *clientRequest
+		defer s.hold(commitsOf(s.key)).discard()
+		s.schedule(6*timing.Deadline-time.Millisecond, func() {
+			completion = u.newCompletion(false)
+			s.proxies[1].startRequest(completion)
+		})
+		s.overwriteUnreadableKeys([]*key{u.recordKey})
+		require.NotEqual(s.t, outcomePending, completion.outcome)
+	})
 }
 
 // At cluster version 3, a retried completion replaces a conditional PUT that it overlaps, and with it the fences against a failed PUT.
