@@ -224,8 +224,8 @@ func (s *Server) deleteStampedObject(r *request) error {
 		return err
 	}
 	_, err = s.writeDeleteMarker(r, r.key, r.condition)
-	if errors.Is(err, object.ErrNoSpace) {
-		// Full disks refuse the marker, as they refuse the delayed writes that it would stop. Only a deletion frees them.
+	if errors.Is(err, object.ErrNoSpace) && s.config.Store.GetClusterVersion() < format.Version5 {
+		// The full disks of an older server refuse every marker, and only a deletion frees them.
 		_, err = s.deleteKey(r, r.key, nil, r.condition)
 	}
 	if err != nil {

@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ecstore/internal/base/format"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 	"ecstore/internal/protocol/stamp"
+	"ecstore/internal/proxy/s3"
 )
 
 func newStamp(content byte, tagNanos uint64) stamp.Stamp {
@@ -154,13 +156,26 @@ func TestWriteOfAnUnreadableKeyYieldsToOneDuringItsBody(t *testing.T) {
 	}
 }
 
-func TestStampedDeletionFreesFullDisks(t *testing.T) {
-	f := newFixture(t)
+type version4Store struct{ object.Store }
+
+func (version4Store) GetClusterVersion() format.Version { return format.Version4 }
+
+func TestStampedDeletionFreesFullDisksAtVersion4(t *testing.T) {
+	f := newFixture(t, func(config *s3.Config) { config.Store = version4Store{config.Store} })
 	f.requireStatus(200, f.putStamped(newStamp(2, 0), "second", ""))
 	f.injectError("Put", object.ErrNoSpace)
 	f.requireStampRefusal(newStamp(2, 0), f.sendSigned("DELETE", "/tiles/a?"+formatStampQuery(newStamp(1, 0)), ""))
 	f.requireStatus(204, f.sendSigned("DELETE", "/tiles/a?"+formatStampQuery(newStamp(3, 0)), ""))
 	require.Zero(t, f.store.CountKeys())
+}
+
+// A tombstone would let a delayed write bring the object back. Full disks accept the marker of an existing object.
+func TestStampedDeletionNeverLeavesATombstone(t *testing.T) {
+	f := newFixture(t)
+	f.requireStatus(200, f.putStamped(newStamp(2, 0), "second", ""))
+	f.injectError("Put", object.ErrNoSpace)
+	f.requireError(507, "InsufficientStorage", f.sendSigned("DELETE", "/tiles/a?"+formatStampQuery(newStamp(3, 0)), ""))
+	f.requireContent("a", []byte("second"))
 }
 
 func TestStampOfAReadRisesWithEachChange(t *testing.T) {

@@ -105,6 +105,26 @@ func TestFullDiskRestartsAndDeletes(t *testing.T) {
 	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
 }
 
+func TestFullDiskAcceptsTheStampedMarkerOfAnObject(t *testing.T) {
+	d := newSmallDisk(t)
+	for d.writeKey(len(d.versions)) == nil {
+	}
+	require.ErrorIs(t, landInPieces(d.Store, "absent", 1, 0, MaxPieceBytes), ErrNoSpace)
+	marker := newCommit(d.lastVersion + 1)
+	marker.State.Marker = &protocol.Marker{Attributes: protocol.Envelope{IsHidden: true, Stamp: "stamp"}.Wrap("")}
+	require.NoError(t, landInPieces(d.Store, "key0", d.lastVersion+1, 0, MaxPieceBytes))
+	commitAndConfirm(t, d.Store, "key0", marker)
+	require.Zero(t, d.fileSystem.RefusedWriteCount.Load())
+
+	proposal := &protocol.Mutation{Kind: protocol.MutationBallot, Consensus: &protocol.Consensus{
+		Promise: protocol.Ballot{Round: protocol.NewDataTimestamp(1)}, Proposal: &protocol.Proposal{State: marker.State}}}
+	for _, mutation := range []*protocol.Mutation{proposal, marker} {
+		o := &operation{entry: new(entry)}
+		o.Kind, o.Mutation, o.entry.summary.Matches[FilterAll] = logrecord.KindMutation, *mutation, true
+		require.Equal(t, classRelease, o.getSpaceClass())
+	}
+}
+
 func TestFullDiskAcceptsRecordsOfTheCatalog(t *testing.T) {
 	d := newSmallDisk(t)
 	for d.writeKey(len(d.versions)) == nil {
