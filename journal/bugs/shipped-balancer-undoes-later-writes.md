@@ -31,7 +31,7 @@ The argument that nothing can help holds only for a balancer that ends TCP, whic
 A packet-level balancer cannot move a connection, so a client would have kept its connection to an isolated proxy and its 503s. Such a proxy now closes a connection after an error.
 
 For an operator who keeps a balancer that ends TCP, the proxy waits after every change that has either mark. The earlier `haproxy.cfg` puts one of them on all changes, so the pipelined HEAD is closed without a change of that file.
-The guide adds the rule against HTTP/2. A lost or late FIN and a pipelined request behind a change remain for that operator.
+The guide adds the rule against HTTP/2. A lost or late FIN and a pipelined request behind a change remain for that operator. So does a stall of the balancer, as a second reader showed: with all rules, a paused HAProxy undid 6 of 8 later PUTs.
 
 **Costs.**
 
