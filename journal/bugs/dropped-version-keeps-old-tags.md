@@ -34,3 +34,5 @@ Only a head that the ballot's condition has refused is copied by a write that ma
 
 **Tests.** `archive_test.go` in `internal/protocol/history` has a script and a mutant for each rule, and `TestRandomSchedules` now loses entries. `TestOverwriteRewritesALostEntry`, `TestIntervalDropsStagedVersions`,
 `TestPendingEntryOfADroppedVersionIsRemoved` and `TestNoncurrentVersionIsValidatedByItsDate` run on real servers.
+
+A temporary copy of the seeded test gave half of the changes to the code of 2edddcdd. In 15,000 seeds, no version that had to be kept was lost or lost its tags, and no deleted one returned. It left out the dropped and replaced null versions, which that code gets wrong by itself.

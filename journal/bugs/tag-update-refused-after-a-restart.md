@@ -22,3 +22,5 @@ The attempts and the later runs found two other bugs, either of which fails that
 | A tag update got 503 beside a restore and a deletion, without a fault. | The restore had guarded the head and lost. The update found the guard and a replaced version, and could not tell that the successor had not depended on its tags. | Each conditional version counts its unguarded ancestors in the writer of its header timestamp, which costs no bytes. | `TestUpdateIsRefusedOnlyIfAGuardedChangeHasReplacedItsVersion` |
 
 Repeating the refused update was rejected, because it would take effect on two versions.
+
+With these fixes, `HistoryInterval` passed its seed and four fresh ones, and `EveryVersion` passed the seed of the second bug, `6909156761688475101`, and three fresh ones.
