@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,17 @@ func TestIntervalDropsStagedVersions(t *testing.T) {
 	})
 }
 
+// loseFiveDisks spares the holder of the whole copy of key.
+func (f *copyFixture) loseFiveDisks(key string) {
+	for offset := range protocol.Slot(protocol.MaxUnavailableSlots + 1) {
+		node := f.servers.GetHolder(key, (protocol.GetCopySlot(key)+1+offset)%protocol.SlotCount)
+		node.Stop()
+		node.FS = storagetest.NewMemoryFS()
+		node.Start(protocol.ReplicaEmpty)
+	}
+	time.Sleep(time.Minute)
+}
+
 // Only the head of a promoted version has a whole copy, so only it survives the loss of five disks.
 func TestOverwriteRewritesALostEntry(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
@@ -36,13 +48,7 @@ func TestOverwriteRewritesALostEntry(t *testing.T) {
 		id := requireVersion(t, f.Proxy, key, body)
 		deleteVersion(t, f.Proxy, key, requireVersion(t, f.Proxy, key, nil))
 		f.waitForCopy(key, true)
-		for offset := range protocol.Slot(protocol.MaxUnavailableSlots + 1) {
-			node := f.servers.GetHolder(key, (protocol.GetCopySlot(key)+1+offset)%protocol.SlotCount)
-			node.Stop()
-			node.FS = storagetest.NewMemoryFS()
-			node.Start(protocol.ReplicaEmpty)
-		}
-		time.Sleep(time.Minute)
+		f.loseFiveDisks(key)
 		require.ErrorIs(t, (&historyKeys{proxy: f.Proxy}).VerifyBytes(object.FormatEntryKey(key, id)), history.ErrLost)
 		requireVersion(t, f.Proxy, key, nil)
 		checkVersion(t, f.Proxy, key, id, body)
@@ -64,6 +70,43 @@ func TestStoppedServersProveNoLoss(t *testing.T) {
 			require.NotErrorIs(t, err, history.ErrLost)
 		}
 	})
+}
+
+// A server omits a corrupt fragment from its reply, as it does one with a read error, which can pass.
+func TestDiscardSparesAVersionWithDamagedFragments(t *testing.T) {
+	const key, chunkLength = "b/tile", 500
+	for name, test := range map[string]struct{ losesDisks, hasCopy bool }{
+		"damaged fragments":           {losesDisks: false, hasCopy: true},
+		"lost disks and damaged copy": {losesDisks: true, hasCopy: true},
+		"lost disks and no copy":      {losesDisks: true, hasCopy: false},
+	} {
+		virtualtime.Run(t, name, func(t *testing.T) {
+			f, body := newCopyFixture(t), generateBody(protocol.DataFragmentCount*chunkLength)
+			id := requireVersion(t, f.Proxy, key, body)
+			f.waitForCopy(key, true)
+			time.Sleep(time.Minute)
+			if test.hasCopy {
+				for chunk := range slices.Chunk(body, chunkLength) {
+					require.NotZero(t, flipStoredBit(t, f.servers, key, chunk))
+				}
+			} else {
+				f.discardCopy(key)
+			}
+			if test.losesDisks {
+				f.loseFiveDisks(key)
+			}
+			f.cache.remove(key)
+			markerID, err := f.DiscardHead(key, "", nil)
+			if test.hasCopy {
+				require.ErrorIs(t, err, object.ErrNotArchived)
+				require.Equal(t, []object.HistoryID{id}, listVersionIDs(t, f.Proxy, key))
+				deleteVersion(t, f.Proxy, key, id)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, []object.HistoryID{markerID}, listVersionIDs(t, f.Proxy, key))
+			}
+		})
+	}
 }
 
 // A proxy of format 4 takes the flag for the start of other attributes.

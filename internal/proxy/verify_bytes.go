@@ -3,11 +3,14 @@ package proxy
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"ecstore/internal/coordinator"
 	"ecstore/internal/erasure"
 	"ecstore/internal/fetch"
+	"ecstore/internal/object"
 	"ecstore/internal/protocol"
+	"ecstore/internal/protocol/change"
 	"ecstore/internal/protocol/history"
 	"ecstore/internal/protocol/quorum"
 	"ecstore/internal/protocol/read"
@@ -25,16 +28,28 @@ func (p *Proxy) VerifyRefusal(key string) bool {
 // VerifyBytes implements history.Keys.
 func (k *historyKeys) VerifyBytes(key string) error {
 	operation, err := k.proxy.runVerifyingRead(key)
-	if operation.confirmsRefusal(err) && !operation.sender.hasFailed {
+	if !operation.confirmsRefusal(err) || operation.sender.hasFailed {
+		return err
+	} else if errors.Is(err, protocol.ErrNoQuorum) {
 		return history.ErrLost
 	}
-	return err
+	// A server omits a fragment after any read error, which can be transient.
+	versions, queryErr := change.QueryStoredVersions(executor{proxy: k.proxy}, key)
+	mayRecover := func(version change.StoredVersion) bool {
+		hasDamagedCopy := version.AllowsCopy && !object.IsEntryKey(key) && version.Indexes.Contains(operation.copySlot) && operation.lacksCopySlot
+		return hasDamagedCopy || version.Indexes.Count() >= protocol.DataFragmentCount
+	}
+	if queryErr != nil || slices.ContainsFunc(versions, mayRecover) {
+		return err
+	}
+	return history.ErrLost
 }
 
 // runVerifyingRead needs neither admission nor a memory budget.
 func (p *Proxy) runVerifyingRead(key string) (*verifyingRead, error) {
 	var run coordinator.Run
 	operation, route := new(verifyingRead), run.Prepare(p.cluster, key, rpc.LaneInteractive, coordinator.PurposeRead)
+	operation.copySlot = protocol.GetCopySlot(key)
 	operation.sender.Sender, route.Sender = route.Sender, &operation.sender
 	operation.Init(route, read.Options{Sink: operation, Conditional: true, PrecedesChange: true})
 	operation.stream, run.Attacher = protocol.StreamID(rand.Uint64()), operation
@@ -64,6 +79,9 @@ type verifyingRead struct {
 	sender               observedSender
 	stream               protocol.StreamID
 	hasUnavailableSource bool
+	// lacksCopySlot says that a reply of copySlot has not listed the fragment of that slot, which may be a whole copy.
+	copySlot      protocol.Slot
+	lacksCopySlot bool
 }
 
 // Attach implements coordinator.Attacher.
@@ -72,6 +90,7 @@ func (r *verifyingRead) Attach(request *protocol.Request) { request.Fetch.Stream
 // HandleReply implements quorum.Operation.
 func (r *verifyingRead) HandleReply(source protocol.Slot, tag quorum.Tag, reply *protocol.Reply) {
 	r.hasUnavailableSource = r.hasUnavailableSource || reply.Status == protocol.StatusOverloaded
+	r.lacksCopySlot = r.lacksCopySlot || source == r.copySlot && reply.Status == protocol.StatusOK && !reply.Held.Contains(source)
 	r.Read.HandleReply(source, tag, reply)
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"ecstore/internal/base/mutation"
 	"ecstore/internal/object"
 	"ecstore/internal/protocol"
 )
@@ -13,7 +14,7 @@ func CountNewerVersions(reader Reader, headKey string, id protocol.HistoryID, ma
 	}
 	lister := versionLister{yield: func(version Version, _ error) bool {
 		isNewer := version.Info.GetEnvelope().HistoryID.Compare(id) > 0
-		if isNewer && !version.IsLatest {
+		if isNewer && (!version.IsLatest || mutation.IsDisabled("a count of newer versions omits the current one")) {
 			count++
 		}
 		return isNewer && count < maxCount

@@ -14,9 +14,9 @@ import (
 const (
 	// maxIDLead is how far an ID may lead the date in the headers and still be the date. That date can be 15 s early.
 	maxIDLead = time.Minute
-	// postdatedRemainder is the fraction of a millisecond in a postdated ID, and in those of all its successors. Another ID
-	// has it only by chance, which makes a listing at a time slower.
-	postdatedRemainder = 271_829
+	// postdatedRemainder is the fraction of a millisecond in a postdated ID, and successorRemainder that in every other ID after it.
+	// An ID of an older release can have either by chance, which only keeps a version, or makes a listing at a time slower.
+	postdatedRemainder, successorRemainder = 314_159, 271_829
 )
 
 // GetDate returns when the version with id and the date lastModified in its headers was written.
@@ -27,9 +27,14 @@ func GetDate(id protocol.HistoryID, lastModified time.Time) time.Time {
 	return lastModified
 }
 
+// isPostdated reports whether the time in id may be far later than the write of its version.
+func isPostdated(id protocol.HistoryID) bool {
+	return id.Nanos%uint64(time.Millisecond) == postdatedRemainder
+}
+
 // mayFollowPostdatedID reports whether id or that of an older version of its key may be postdated.
 func mayFollowPostdatedID(id protocol.HistoryID) bool {
-	return id.Nanos%uint64(time.Millisecond) == postdatedRemainder
+	return isPostdated(id) || id.Nanos%uint64(time.Millisecond) == successorRemainder
 }
 
 // chooseIDNanos returns the time in the ID of a version that replaces the one with baseID at wallNanos.
@@ -38,11 +43,18 @@ func chooseIDNanos(baseID protocol.HistoryID, wallNanos uint64) uint64 {
 		return wallNanos
 	}
 	nanos := max(wallNanos, baseID.Nanos+1)
-	if mayFollowPostdatedID(baseID) || nanos-wallNanos > uint64(maxIDLead/2) {
-		nanos = nanos - nanos%uint64(time.Millisecond) + postdatedRemainder
-		if nanos <= baseID.Nanos {
-			nanos += uint64(time.Millisecond)
-		}
+	millisecond := nanos - nanos%uint64(time.Millisecond)
+	switch {
+	case nanos-wallNanos > uint64(maxIDLead/2):
+		nanos = millisecond + postdatedRemainder
+	case mayFollowPostdatedID(baseID):
+		nanos = millisecond + successorRemainder
+	case mayFollowPostdatedID(protocol.HistoryID{Nanos: nanos}):
+		// Every later ID of the key would inherit this accidental mark.
+		nanos++
+	}
+	if nanos <= baseID.Nanos {
+		nanos += uint64(time.Millisecond)
 	}
 	return nanos
 }

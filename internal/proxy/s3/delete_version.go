@@ -89,7 +89,12 @@ func (s *Server) discardCurrentVersion(r *request) error {
 	case r.bucket.Versioning.Status == catalog.VersioningPreparing:
 		return errVersioningUnfinished
 	}
-	id, err := s.getVersionStore().DiscardHead(r.getStoreKey(), metadata.Headers{LastModified: r.now}.Encode(), r)
+	// A date from a slow clock of the proxy would make the ID of the marker look postdated.
+	now, err := s.config.Store.ReadClock(r.getStoreKey())
+	if err != nil {
+		return err
+	}
+	id, err := s.getVersionStore().DiscardHead(r.getStoreKey(), metadata.Headers{LastModified: now}.Encode(), r)
 	if err = cmp.Or(err, s.retainBucket(r.bucket)); err != nil {
 		return err
 	}

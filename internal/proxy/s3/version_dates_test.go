@@ -17,6 +17,7 @@ import (
 
 	"ecstore/internal/protocol"
 	"ecstore/internal/proxy/s3"
+	"ecstore/internal/s3api/versionapi"
 	"ecstore/internal/storage/storagetest"
 	"ecstore/internal/tools/restore"
 )
@@ -129,6 +130,33 @@ func TestRestoreIsUndoneByItsStartTimeWithAWrongLocalClock(t *testing.T) {
 			f.requireContent("a", []byte("second"))
 		})
 	}
+}
+
+func TestIntervalKeepsAPostdatedVersion(t *testing.T) {
+	const jump, interval = 48 * time.Hour, 24 * time.Hour
+	f := newDatesFixture(t)
+	require.NoError(t, restore.PutConfiguration(t.Context(), f.client, *bucket, restore.Configuration{Status: types.BucketVersioningStatusEnabled, Interval: interval}))
+	// The writes are in the middle of their intervals.
+	f.serverOffset.Store(int64(time.Until(time.Now().Truncate(interval).Add(interval + interval/2))))
+	f.serverOffset.Add(int64(jump))
+	f.changeKey("PUT", "a", "in the jump")
+	f.serverOffset.Add(-int64(jump))
+	postdatedID := f.changeKey("PUT", "a", "postdated")
+	f.serverOffset.Add(int64(jump + time.Minute))
+	droppedID := f.changeKey("PUT", "a", "in the interval of the postdated ID")
+	f.changeKey("PUT", "a", "current")
+	f.requireStatus(200, f.sendSigned("GET", "/tiles/a?versionId="+postdatedID, ""))
+	f.requireStatus(404, f.sendSigned("GET", "/tiles/a?versionId="+droppedID, ""))
+}
+
+func TestDiscardingDeleteMarkerHasTheDateOfTheServers(t *testing.T) {
+	f := newDatesFixture(t)
+	f.serverOffset.Store(int64(10 * time.Minute))
+	f.changeKey("PUT", "a", "good")
+	goodTime := f.passMinute()
+	f.changeKey("DELETE", "a", "", versionapi.DiscardHeader+": true")
+	require.NoError(t, f.prepareRestore(f.client, goodTime).Run(t.Context()))
+	f.requireContent("a", []byte("good"))
 }
 
 func TestRestoreFailsAKeyThatIsWrittenBeforeItsListing(t *testing.T) {
