@@ -3,6 +3,8 @@ vcl 4.1;
 
 import directors;
 import purge;
+import std;
+import vtc;
 
 # A probe cannot use the admin port. A running proxy refuses this invalid path at once, without a line in its audit trail.
 probe default {
@@ -32,7 +34,12 @@ sub vcl_recv {
         if (client.ip !~ purgers) {
             return (synth(403));
         }
-        # With this age limit no entry is a hit, so the lookup waits for a fetch in progress. That fetch may have read
+        # The fetches of a busy URL never pause. One that is older than this purge, and outlasts the delay, is cached for only 1 s.
+        if (req.restarts > 3) {
+            vtc.sleep(1.5s);
+            return (purge);
+        }
+        # With this age limit no earlier entry is a hit, so the lookup waits for a fetch in progress. That fetch may have read
         # the old version, and `return (purge)` would skip it.
         set req.ttl = 0.001ms;
         set req.grace = 0s;
@@ -45,7 +52,7 @@ sub vcl_recv {
     }
     # Varnish would read a large response at full speed, and hold it in memory for a slow viewer.
     if (req.restarts > 0) {
-        set req.backend_hint = proxies.backend(by=URL);
+        set req.backend_hint = proxies.backend(by=URL, alt=std.integer(req.http.X-Fetch-Retries, 0));
         return (pipe);
     }
     # List the buckets for which `ecstore notify` runs. Nothing would purge the others.
@@ -69,16 +76,23 @@ sub vcl_hash {
     return (lookup);
 }
 
-sub purge_all_variants {
+# A lookup stops waiting as soon as one fetch has finished. Only a plain miss shows that no other one is in progress.
+sub vcl_hit {
     if (req.method == "PURGE") {
         purge.hard();
-        return (synth(200, "Purged"));
+        return (restart);
     }
 }
 
-sub vcl_hit { call purge_all_variants; }
-
-sub vcl_miss { call purge_all_variants; }
+sub vcl_miss {
+    if (req.method == "PURGE") {
+        purge.hard();
+        if (req.is_hitmiss) {
+            return (restart);
+        }
+        return (synth(200, "Purged"));
+    }
+}
 
 sub vcl_backend_fetch {
     # A retry goes to another proxy. On a saturated link the first bytes of a download take long, so it waits longer.
@@ -95,11 +109,17 @@ sub vcl_backend_fetch {
         unset bereq.http.If-Modified-Since;
         unset bereq.http.If-None-Match;
         unset bereq.http.X-Amz-Tagging-Directive;
+        set bereq.http.X-Fetch-Start = std.real(time=now);
     }
     return (fetch);
 }
 
 sub vcl_backend_response {
+    # Even without http_gzip_support, Varnish would refuse an object of two gzip members. It also removes the encoding of a HEAD.
+    set beresp.filters = "";
+    if (beresp.http.Content-Encoding) {
+        set beresp.http.X-Fetch-Encoding = beresp.http.Content-Encoding;
+    }
     if (beresp.status == 503 && bereq.retries == 0) {
         return (retry);
     }
@@ -115,6 +135,10 @@ sub vcl_backend_response {
     unset beresp.http.X-Amz-Tagging-Count;
     # The lifetime only bounds the age of a tile while purges do not arrive. Cache-Control is for the browsers, which no purge reaches.
     set beresp.ttl = 1h;
+    # A purge may have stopped waiting for this fetch.
+    if (std.real(time=now) - std.real(bereq.http.X-Fetch-Start, 0) > 1) {
+        set beresp.ttl = 1s;
+    }
     set beresp.grace = 0s;
     set beresp.keep = 0s;
     if ((beresp.status != 200 && beresp.status != 404) || beresp.http.Cache-Control ~ "(?i)no-store|private") {
@@ -128,15 +152,26 @@ sub vcl_backend_error {
     if (beresp.status != 599 && bereq.retries == 0) {
         return (retry);
     }
+    set beresp.http.X-Fetch-Retries = bereq.retries;
 }
 
 sub vcl_deliver {
     if (resp.status == 599) {
+        # The pipe has no retry, so it goes to the proxy that has answered.
+        set req.http.X-Fetch-Retries = resp.http.X-Fetch-Retries;
         return (restart);
     }
     # Only the proxy knows whether two versions share a date. Varnish would evaluate these headers again on its response.
     unset req.http.If-Modified-Since;
     unset req.http.Range;
+    if (resp.http.X-Fetch-Encoding) {
+        set resp.http.Content-Encoding = resp.http.X-Fetch-Encoding;
+        unset resp.http.X-Fetch-Encoding;
+    }
+    # Varnish does not store this header.
+    if (!obj.uncacheable && resp.status == 200) {
+        set resp.http.Accept-Ranges = "bytes";
+    }
     set resp.http.X-Cache-Status = "MISS";
     if (obj.hits > 0) {
         set resp.http.X-Cache-Status = "HIT";

@@ -34,7 +34,7 @@ func TestFeeds(t *testing.T) {
 	for name, run := range map[string]func(*harness){
 		"types": testEventTypes, "expiry": testExpiry, "lifetime": testLifetimeOfAFeed, "scopes": testScopes, "revocation": testRevocationEndsAStream,
 		"refusals": testRefusals, "gaps": testNotifyAfterLostEvents, "watch": testWatchWithMC, "mirror": testMirrorWithMC, "purge": testPurgeOfVarnish,
-		"purge-race": testPurgeDuringAFetch, "owners": testCursorOwners, "import": testImportEndsTheStreamsThatItForbids,
+		"purge-race": testPurgeDuringAFetch, "purge-busy": testPurgeOfABusyURL, "owners": testCursorOwners, "import": testImportEndsTheStreamsThatItForbids,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

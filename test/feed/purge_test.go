@@ -78,39 +78,86 @@ func testPurgeOfVarnish(h *harness) {
 	waitForHits("404", "")
 }
 
-// The fetch has read the old version, and its response arrives after the purge. The cache already has the tile for another origin.
-func testPurgeDuringAFetch(h *harness) {
+// purgeRace has a fetch that has read the old version, and a purge that has arrived before its response.
+type purgeRace struct {
+	*harness
+	tileURL, directory       string
+	release                  chan struct{}
+	fetchAnswer, purgeAnswer chan string
+}
+
+const fetchingOrigin, deniedOrigin = "https://fetching.example.com", "https://denied.example.com"
+
+// startPurgeRace first caches the tile for another origin, so that the fetches of different origins do not wait for each other.
+func startPurgeRace(h *harness) *purgeRace {
 	var requestCount atomic.Int64
-	release := make(chan struct{})
+	race := &purgeRace{harness: h, release: make(chan struct{}), fetchAnswer: make(chan string, 1), purgeAnswer: make(chan string, 1)}
 	origin := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Vary", "Origin")
-		if request.Header.Get("Origin") != "https://fetching.example.com" {
-			return
+		switch request.Header.Get("Origin") {
+		case deniedOrigin:
+			response.WriteHeader(http.StatusForbidden)
+		case fetchingOrigin:
+			render := requestCount.Add(1)
+			select {
+			case <-race.release:
+			case <-h.t.Context().Done():
+			}
+			fmt.Fprint(response, "render ", render)
 		}
-		render := requestCount.Add(1)
-		select {
-		case <-release:
-		case <-h.t.Context().Done():
-		}
-		fmt.Fprint(response, "render ", render)
 	}))
 	h.t.Cleanup(origin.Close)
 	endpoint, directory := h.startVarnish(origin.URL, origin.URL)
-	tileURL, answers := endpoint+"/"+h.bucket+"/0.png", make(chan string, 2)
-	require.Equal(h.t, "200 MISS ", h.fetchURL(http.MethodGet, tileURL, http.Header{"Origin": {"https://cached.example.com"}}))
-	fetchTile := func() string {
-		return h.fetchURL(http.MethodGet, tileURL, http.Header{"Origin": {"https://fetching.example.com"}})
-	}
-	go func() { answers <- fetchTile() }()
+	race.tileURL, race.directory = endpoint+"/"+h.bucket+"/0.png", directory
+	require.Equal(h.t, "200 MISS ", race.fetchTile("https://cached.example.com"))
+	go func() { race.fetchAnswer <- race.fetchTile(fetchingOrigin) }()
 	h.WaitUntil("the fetch has begun", func() bool { return requestCount.Load() == 1 })
-	go func() { answers <- h.fetchURL("PURGE", tileURL, http.Header{}) }()
-	h.WaitUntil("the purge has ended or waits for the fetch", func() bool {
+	go func() { race.purgeAnswer <- h.fetchURL("PURGE", race.tileURL, http.Header{}) }()
+	race.waitForPurge(1)
+	return race
+}
+
+func (r *purgeRace) fetchTile(origin string) string {
+	return r.fetchURL(http.MethodGet, r.tileURL, http.Header{"Origin": {origin}})
+}
+
+// waitForPurge returns once the purge has ended, or has begun to wait for a fetch sleepCount times.
+func (r *purgeRace) waitForPurge(sleepCount int) {
+	r.WaitUntil("the purge has ended or waits for the fetch", func() bool {
 		time.Sleep(100 * time.Millisecond)
-		counters, _ := exec.Command("varnishstat", "-n", directory, "-1", "-f", "MAIN.busy_sleep").Output()
-		fields := strings.Fields(string(counters))
-		return len(answers) > 0 || len(fields) > 1 && fields[1] != "0"
+		counters, _ := exec.Command("varnishstat", "-n", r.directory, "-1", "-f", "MAIN.busy_sleep").Output()
+		var count int
+		fmt.Sscanf(string(counters), "MAIN.busy_sleep %d", &count)
+		return len(r.purgeAnswer) > 0 || count >= sleepCount
 	})
-	close(release)
-	require.Contains(h.t, []string{<-answers, <-answers}, "200 MISS render 1")
-	require.Equal(h.t, "200 MISS render 2", fetchTile())
+}
+
+func (r *purgeRace) finishFetch() {
+	close(r.release)
+	require.Equal(r.t, "200 MISS render 1", <-r.fetchAnswer)
+	require.Regexp(r.t, "^200 ", <-r.purgeAnswer)
+}
+
+func testPurgeDuringAFetch(h *harness) {
+	for _, otherOrigin := range []string{"", "https://other.example.com", deniedOrigin} {
+		race := startPurgeRace(h)
+		if otherOrigin != "" {
+			race.fetchTile(otherOrigin)
+			race.waitForPurge(2)
+		}
+		race.finishFetch()
+		require.Equal(h.t, "200 MISS render 2", race.fetchTile(fetchingOrigin), "beside a fetch for the origin %q", otherOrigin)
+	}
+}
+
+func testPurgeOfABusyURL(h *harness) {
+	race := startPurgeRace(h)
+	var originCount int
+	h.WaitUntil("the purge has stopped waiting", func() bool {
+		originCount++
+		race.fetchTile(fmt.Sprintf("https://%d.example.com", originCount))
+		return len(race.purgeAnswer) > 0
+	})
+	race.finishFetch()
+	h.WaitUntil("the old version has expired", func() bool { return race.fetchTile(fetchingOrigin) == "200 MISS render 2" })
 }

@@ -84,6 +84,39 @@ func TestCDNLeavesConditionsOnDatesToTheProxy(t *testing.T) {
 	})
 }
 
+func TestCDNLeavesRangesToTheProxy(t *testing.T) {
+	runOnEachCache(t, func(t *testing.T, cache cacheStarter) {
+		url := cache.startWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Accept-Ranges", "bytes")
+			if r.URL.Query().Has("partNumber") {
+				w.Header().Set("Content-Range", "bytes 0-3/8")
+				w.WriteHeader(http.StatusPartialContent)
+			}
+			io.WriteString(w, "tile")
+		})
+		response, body := fetchURL(t, http.MethodGet, url+"?partNumber=1", nil)
+		require.Equal(t, []any{http.StatusPartialContent, "bytes 0-3/8", "tile"}, []any{response.StatusCode, response.Header.Get("Content-Range"), body})
+		for _, header := range []http.Header{nil, nil, {"Range": {"bytes=0-0,2-2"}}} {
+			response, body = fetchURL(t, http.MethodGet, url, header)
+			require.Equal(t, []any{http.StatusOK, "bytes", "tile"}, []any{response.StatusCode, response.Header.Get("Accept-Ranges"), body}, header)
+		}
+	})
+}
+
+func TestCDNDoesNotInterpretTheContentEncoding(t *testing.T) {
+	runOnEachCache(t, func(t *testing.T, cache cacheStarter) {
+		twoMembers := strings.Repeat(string(compressTile("tile")), 2)
+		url := cache.startWithOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Encoding", "gzip")
+			io.WriteString(w, twoMembers)
+		})
+		for method, expectedBody := range map[string]string{http.MethodGet: twoMembers, http.MethodHead: ""} {
+			response, body := fetchURL(t, method, url, http.Header{"Accept-Encoding": {"gzip"}})
+			require.Equal(t, []any{http.StatusOK, "gzip", expectedBody}, []any{response.StatusCode, response.Header.Get("Content-Encoding"), body}, method)
+		}
+	})
+}
+
 func TestCDNCachesNoTags(t *testing.T) {
 	runOnEachCache(t, func(t *testing.T, cache cacheStarter) {
 		url := cache.startWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
@@ -183,6 +216,22 @@ func TestCDNReadsALayerAtTheRateOfItsClient(t *testing.T) {
 				require.Error(t, err, "the cache has read the whole layer")
 			}
 			require.NoError(t, response.Body.Close())
+		}
+	})
+}
+
+func TestCDNServesLayersBesideAnIsolatedProxy(t *testing.T) {
+	runOnEachCache(t, func(t *testing.T, startCache cacheStarter) {
+		bucketURL := startCache(startOrigin(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(layerSize))
+			w.Write(make([]byte, 1<<20))
+			w.(http.Flusher).Flush()
+		}), startOrigin(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+		for index := range 16 {
+			response, err := http.Get(fmt.Sprint(bucketURL, index))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode, "layer %d", index)
 		}
 	})
 }

@@ -70,8 +70,8 @@ func TestCDNWaitsForASlowResponseHead(t *testing.T) {
 	t.Parallel()
 	url := startCDNWithOrigin(t, func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(13 * time.Second)
-		io.WriteString(w, r.RequestURI+"|"+r.Header.Get("X-Ecstore-Heartbeat")+"|"+r.Header.Get("Authorization"))
+		io.WriteString(w, r.RequestURI+"|"+r.Header.Get("X-Ecstore-Heartbeat")+"|"+r.Header.Get("Authorization")+r.Header.Get("X-Amz-Security-Token"))
 	})
-	response, body := fetchURL(t, http.MethodGet, strings.Replace(url, "object", "%6fbject?a=%2B", 1), http.Header{"Authorization": {"signature"}})
+	response, body := fetchURL(t, http.MethodGet, strings.Replace(url, "object", "%6fbject?a=%2B", 1), http.Header{"Authorization": {"signature"}, "X-Amz-Security-Token": {"token"}})
 	require.Equal(t, []any{http.StatusOK, "/tiles/%6fbject?a=%2B|1|"}, []any{response.StatusCode, body})
 }
