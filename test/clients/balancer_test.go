@@ -41,6 +41,8 @@ type balancedCluster struct {
 	*testCluster
 	t       *testing.T
 	logPath string
+	// enterNamespace is the prefix of a command that runs on the balancer's machine.
+	enterNamespace string
 }
 
 func runShell(t *testing.T, script string) {
@@ -75,7 +77,7 @@ func startBalancedCluster(t *testing.T) *balancedCluster {
 		%s sh -ec 'ip address add %s/24 dev far; ip link set far up'`, holder.Process.Pid, proxyHost, enterNamespace, balancerHost))
 
 	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--proxies", "4", "--partitions", "8"}})
-	c := &balancedCluster{testCluster: &testCluster{Cluster: cluster, roots: x509.NewCertPool()}, t: t, logPath: filepath.Join(t.TempDir(), "log")}
+	c := &balancedCluster{testCluster: &testCluster{Cluster: cluster, roots: x509.NewCertPool()}, t: t, logPath: filepath.Join(t.TempDir(), "log"), enterNamespace: enterNamespace}
 	keyFile := c.writeCertificate(t)
 	c.Kill(balancedProxies...)
 	argv := append(strings.Fields(enterNamespace), "../../deploy/nftables/ecstore-balancer", balancerAddress)
@@ -228,4 +230,12 @@ func TestPacketBalancer(t *testing.T) {
 	for _, connection := range connections {
 		c.requireResponse(connection)
 	}
+
+	// A reload of Debian's nftables.service begins with this command.
+	runShell(t, c.enterNamespace+" nft flush ruleset")
+	c.WaitUntil("the balancer has installed its rules again", func() bool {
+		connection, err := net.Dial("tcp", balancerAddress)
+		return err == nil && connection.Close() == nil
+	})
+	c.connect(balancerAddress)
 }
