@@ -69,6 +69,6 @@ The member keeps a file `etcd/CHECKSUMS`, which it renews about 0.1 s after a wr
 
 The third check covers the writes just before a crash. The WAL has checksums of its own, so the member applies its requests again to a temporary copy of the recorded revision, up to the consistent index of the database. A damaged write, a lost write and a damaged consistent index all lead to another result.
 
-A member compacts its database only up to the recorded revision, which that check needs. The check is skipped if another member has compacted further, or if the leader has sent a database, which the WAL does not describe. The comparison with the other members covers these cases. A member that loses it writes `etcd/DAMAGED`, so that it does not start again.
+A member compacts its database only up to the recorded revision, which that check needs. The check is skipped if another member has compacted further, or if the leader has sent a database, which the WAL does not describe. The member then serves only after another one has the same hash. A member that loses it writes `etcd/DAMAGED`, so that it does not start again.
 
 A member discards a `CHECKSUMS` file that is damaged, or newer than its database in both the revision and the index, as in a copy of a running member's directory.

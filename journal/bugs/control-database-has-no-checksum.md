@@ -35,6 +35,6 @@ The first version read the revision, the index and the leases one after the othe
 
 The replay was at first skipped after a space alarm or a compaction, which left a sole member without any check. The file now lists the alarms, the replay refuses what etcd has refused during one, and a member compacts only up to its file's revision.
 
-**Limit.** The replay is skipped if a snapshot from the leader or another member's compaction falls into the 0.1 s before the crash. The comparison then detects damage to those writes. A member that cannot write its file still compacts, since that frees space, and its later writes are then unverified.
+**Limit.** The replay is skipped if a snapshot from the leader or another member's compaction falls into the 0.1 s before the crash. A member that cannot write its file still compacts, since that frees space, and so cannot replay either. Such a member [waits for a comparison](member-serves-before-its-comparison.md).
 
 **Tests.** `TestMemberWithADamagedDatabaseDoesNotStart`, `TestRunningMemberWithholdsADamagedKeyAndStops`, `TestDamageToTheLastWriteBeforeACrashIsDetected`, `TestReplayRepeatsLeasesConditionsAndSnapshots`, `TestDamageBesideASpaceAlarmIsDetected`, `TestDamageBesideACompactionIsDetected` and `TestMemberThatTwoOthersContradictStopsAndDoesNotStart`.

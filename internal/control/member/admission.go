@@ -29,6 +29,7 @@ type clientFilter struct {
 	startError error
 	started    chan struct{}
 	fence      *generationFence
+	verifier   *databaseVerifier
 	// oldClient is the host of the latest admitted request of an older version.
 	oldClient atomic.Pointer[string]
 }
@@ -49,7 +50,7 @@ func (f *clientFilter) filterRequest(ctx context.Context, request any, _ *grpc.U
 		return handle(ctx, request)
 	}
 	<-f.started
-	if f.startError != nil {
+	if f.startError != nil || !f.verifier.isVerified() {
 		return nil, rpctypes.ErrGRPCNoLeader // The client asks the next member.
 	}
 	err := f.checkVersion(ctx, isWrite)

@@ -118,6 +118,8 @@ type databaseVerifier struct {
 	storedRevision int64
 	// replayRevision is storedRevision, or a later one whose file could not be written. It is 0 if there is neither.
 	replayRevision atomic.Int64
+	// unverifiedRevision, unless 0, is the last of the changes that the start could not replay. The member serves nothing until a peer has confirmed it.
+	unverifiedRevision atomic.Int64
 	// failures receives the error with which the member must stop, from runVerifications and from recordVerdict.
 	failures   chan error
 	logLimiter rate.Sometimes
@@ -128,6 +130,8 @@ func newDatabaseVerifier(etcdDirectory string) *databaseVerifier {
 	v.latest.Store(new(revisionChecksums))
 	return v
 }
+
+func (v *databaseVerifier) isVerified() bool { return v.unverifiedRevision.Load() == 0 }
 
 func (v *databaseVerifier) getChecksumsPath() string {
 	return filepath.Join(v.directory, checksumsFileName)
@@ -154,7 +158,7 @@ func (v *databaseVerifier) loadChecksums() error {
 	case errors.Is(err, errDatabaseDamaged):
 		return v.addRecoveryInstructions(err)
 	case errors.Is(err, errReplayImpossible):
-		slog.Warn("only the other members can verify the latest changes of the control database", "error", err)
+		slog.Warn("this member serves only after another one, if it has any, has confirmed the latest changes of its database", "error", err)
 	case err != nil:
 		// The database may reach the file's revision with other changes.
 		slog.Warn("discarding the checksums of the control database", "error", errors.Join(err, os.Remove(v.getChecksumsPath())))
@@ -182,7 +186,11 @@ func (v *databaseVerifier) checkStoppedDatabase(stored *revisionChecksums) error
 			// Raft would not apply a lost revision again, or would apply a request twice.
 			return fmt.Errorf("%w: %w", errDatabaseDamaged, mismatch)
 		}
-		return verifyLaterChanges(v.directory, view, stored)
+		err := verifyLaterChanges(v.directory, view, stored)
+		if errors.Is(err, errReplayImpossible) {
+			v.unverifiedRevision.Store(position.revision)
+		}
+		return err
 	})
 }
 
@@ -224,7 +232,8 @@ func (v *databaseVerifier) verifyDatabase(server *etcdserver.EtcdServer) error {
 	if err != nil {
 		return v.addRecoveryInstructions(err)
 	}
-	if position.revision != v.storedRevision && requiresVersion(current, format.Version3) {
+	// Checksums of unverified changes would make the next start trust them.
+	if position.revision != v.storedRevision && v.isVerified() && requiresVersion(current, format.Version3) {
 		v.recordChecksums(position, current)
 	}
 	return nil

@@ -30,7 +30,7 @@ func (s *Server) GetStatus() ServerStatus {
 	}
 	select {
 	case <-s.etcd.Server.ReadyNotify():
-		status.HasQuorum = s.etcd.Server.Leader() != 0
+		status.HasQuorum = s.etcd.Server.Leader() != 0 && s.verifier.isVerified()
 	default:
 	}
 	return status
@@ -46,7 +46,7 @@ func (s *Server) collectMetrics(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("ecstore_control_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}
 	status, toInteger := s.GetStatus(), map[bool]int64{true: 1}
-	emit("has_quorum", nil, toInteger[status.HasQuorum], "1 if this member knows a leader.")
+	emit("has_quorum", nil, toInteger[status.HasQuorum], "1 if this member knows a leader, and has verified its database.")
 	emit("leader", nil, toInteger[status.Leader], "1 if this member runs the controller.")
 	emit("alarms", nil, int64(len(s.etcd.Server.Alarms())), "Alarms of etcd, which refuses changes while it has one.")
 	emit("database_bytes", nil, s.etcd.Server.Backend().Size(), "Size of this member's database.")

@@ -95,14 +95,15 @@ func StartServer(ctx context.Context, options Options) (*Server, error) {
 	logLevel := zap.NewAtomicLevelAt(zap.ErrorLevel)
 	logCore := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), os.Stderr, logLevel)
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(logCore))
-	filter := &clientFilter{started: make(chan struct{}), fence: fence}
 	verifier := newDatabaseVerifier(config.Dir)
+	filter := &clientFilter{started: make(chan struct{}), fence: fence, verifier: verifier}
 	s := &Server{
 		gate: newRequestGate(), filter: filter, verifier: verifier, etcdLogLevel: logLevel, name: options.Name, address: options.Address, directory: options.Directory,
 		credentials: options.Credentials, openLog: options.OpenLog, skipsLogComparisons: options.skipsLogComparisons, omitsVersionHeader: options.omitsVersionHeader,
 	}
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.gate.admitRequest, s.recoverRemovedStatus, s.addVersionHeader, filter.filterRequest, s.confirmation.addHeader, verifier.filterResponse)}
 	config.UserHandlers = map[string]http.Handler{operator.HealthPath: http.HandlerFunc(s.serveHealth)}
+	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions, grpc.ChainStreamInterceptor(verifier.filterStream))
 	if err := verifier.loadChecksums(); err != nil {
 		return nil, err
 	}
@@ -185,6 +186,9 @@ func formatInitialCluster(options Options) (string, error) {
 // Run serves until ctx ends or etcd fails, and then stops the member.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.stop()
+	if err := s.awaitVerification(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
