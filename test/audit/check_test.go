@@ -468,3 +468,20 @@ func TestCheckPermitsALackOfProbesOnlyAfterFourOverwrites(t *testing.T) {
 	require.False(t, isPermitted(false, maxProbeCount, noProbeMessage))
 	require.False(t, isPermitted(true, maxProbeCount, "too few servers are available"))
 }
+
+func TestCheckPermitsAMissingVersionIDOnlyAfterAnOverwriteOfAnEarlierAttempt(t *testing.T) {
+	content := Content{Seed: 1, Size: 1, IsMultipart: true}
+	attempt := Request{Kind: KindWrite, Key: "k", Content: content, Start: 3, End: 4, Status: 503}
+	overwrite := Request{Kind: KindWrite, Key: "k", Content: Content{Seed: 2, Size: 1}, Start: 5, End: 6, Status: 200, VersionID: "1"}
+	isPermitted := func(interval time.Duration, requests ...Request) bool {
+		requests = append(requests, Request{Kind: KindWrite, Key: "k", Content: content, Start: 7, End: 8, Status: 200})
+		result := Check(&History{Settings: Settings{IsVersioned: true, HistoryInterval: interval}, Requests: requests})
+		return !slices.ContainsFunc(result.Violations, func(v Violation) bool { return strings.Contains(v.Message, "no version ID") })
+	}
+	require.True(t, isPermitted(time.Hour, attempt, overwrite))
+	require.False(t, isPermitted(0, attempt, overwrite))
+	require.False(t, isPermitted(time.Hour, attempt))
+	require.False(t, isPermitted(time.Hour, overwrite))
+	overwrite.Start, overwrite.End = 1, 2
+	require.False(t, isPermitted(time.Hour, attempt, overwrite))
+}

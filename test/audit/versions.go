@@ -28,11 +28,22 @@ func (c *checker) checkVersions() {
 
 // mayLackVersionID reports whether r has had to send its headers after 50 s, or repeats a completion whose version may have been dropped.
 func (c *checker) mayLackVersionID(r *Request) bool {
-	isRepeatedBy := func(other Request) bool {
-		return other.Kind == KindWrite && other.Key == r.Key && other.Content == r.Content && other.Start != r.Start && other.Start < r.End
+	if r.HasEarlyStatus && r.End-r.Start >= 50*time.Second {
+		return true
 	}
-	return r.HasEarlyStatus && r.End-r.Start >= 50*time.Second ||
-		r.Kind == KindWrite && c.history.HistoryInterval > 0 && slices.ContainsFunc(c.history.Requests, isRepeatedBy)
+	if r.Kind != KindWrite || !r.Content.IsMultipart || c.history.HistoryInterval == 0 {
+		return false
+	}
+	// The version needs an earlier attempt that can have written it, and another write that can have followed that attempt.
+	return slices.ContainsFunc(c.uploads[r.Content], func(attempt *Request) bool {
+		if attempt == r || attempt.Kind != KindWrite || attempt.Start >= r.End || attempt.hasFailedCondition() {
+			return false
+		}
+		return slices.ContainsFunc(c.history.Requests, func(other Request) bool {
+			return other.Key == r.Key && other.Content != r.Content && slices.Contains([]Kind{KindWrite, KindCopy, KindRestore}, other.Kind) &&
+				other.Start < r.End && (other.isRefused() || other.isSuccess() && other.End >= attempt.Start)
+		})
+	})
 }
 
 // checkVersionRead takes each request whose response says whether one version exists.
