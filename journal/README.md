@@ -148,6 +148,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 - [The history checker](history-checker.md): how millions of operations on one key are checked.
 - [The load generator's request engine](load-generator.md): how the load is sent and verified cheaply.
 - [Review of assumptions and design](review.md): the code read against its libraries and the standards.
+- [Tests that had become too easy to pass](test-strictness.md): what whole copies hid, and which checks were restored.
 - [Open bugs without a script](open-bugs-without-a-script.md): the evidence for bugs that no test reproduces.
 
 ## Measurements
