@@ -25,6 +25,11 @@ func (p *Proxy) VerifyRefusal(key string) bool {
 	return operation.confirmsRefusal(err)
 }
 
+// VerifyLoss reports whether all servers of key reply, and lack the fragments that a read needs. Damaged ones count as present.
+func (p *Proxy) VerifyLoss(key string) bool {
+	return errors.Is((&historyKeys{proxy: p}).VerifyBytes(key), history.ErrLost)
+}
+
 // VerifyBytes implements history.Keys.
 func (k *historyKeys) VerifyBytes(key string) error {
 	operation, err := k.proxy.runVerifyingRead(key)

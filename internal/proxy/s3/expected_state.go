@@ -18,6 +18,8 @@ import (
 
 var errUnexpectedState = s3err.PreconditionFailed.Errorf("the key no longer has the state that %s and %s describe", stamp.ExpectedParameter, stamp.LostParameter)
 
+var errUnprovenLoss = s3err.ServiceUnavailable.Errorf("the object cannot be read, but its fragments may be on servers that are down or have read errors; retry once those work or have been replaced")
+
 // parseExpectedState replaces r.condition if the write has stamp.ExpectedParameter.
 func (s *Server) parseExpectedState(r *request) error {
 	text, hasParameter := r.query.Lookup(stamp.ExpectedParameter)
@@ -109,8 +111,7 @@ func (s *Server) confirmLoss(r *request, size int64) error {
 	result, err := s.config.Store.Get(object.GetRequest{
 		Key: r.getStoreKey(), BypassesCache: true, SelectRange: func(object.Info) (int64, int64) { return offset, length },
 	})
-	isOpened := err == nil
-	if isOpened {
+	if err == nil {
 		defer result.Close()
 		if result.Size != size {
 			return errUnexpectedState
@@ -121,10 +122,12 @@ func (s *Server) confirmLoss(r *request, size int64) error {
 	switch {
 	case err == nil, errors.Is(err, object.ErrNotFound):
 		return errUnexpectedState
-	case isLastingRefusal(err) && (isOpened || s.verifyRefusal(r.getStoreKey())):
-		return nil
+	case !isLastingRefusal(err):
+		return err
+	case !s.verifyLoss(r.getStoreKey()):
+		return errUnprovenLoss
 	}
-	return err
+	return nil
 }
 
 // isLastingRefusal is false for a read that has failed by a timeout or by a lost connection.
@@ -132,10 +135,10 @@ func isLastingRefusal(err error) bool {
 	return errors.Is(err, object.ErrUnavailable) && !errors.Is(err, protocol.ErrDeadline) && !errors.Is(err, fetch.ErrSourceUnavailable)
 }
 
-// verifyRefusal follows a refused Get, whose error does not tell missing fragments from those of overloaded servers.
-func (s *Server) verifyRefusal(storeKey string) bool {
-	verifier, isVerifier := s.config.Store.(interface{ VerifyRefusal(key string) bool })
-	return !isVerifier || verifier.VerifyRefusal(storeKey)
+// verifyLoss follows a refused Get, whose error does not tell missing fragments from those of overloaded servers or failing disks.
+func (s *Server) verifyLoss(storeKey string) bool {
+	verifier, isVerifier := s.config.Store.(interface{ VerifyLoss(key string) bool })
+	return !isVerifier || verifier.VerifyLoss(storeKey)
 }
 
 // getWriteVersioning lets a write from another cluster replace a version whose bytes are lost. The deletion of that version, which
