@@ -125,21 +125,25 @@ func TestKnownIssueDeleteAbandonedBeforeVersioningBlocksWritesWhileAServerIsDown
 	})
 }
 
-// Another proxy replaces the head during each attempt, and each attempt has deadlines of its own.
+// Another proxy replaces the head during each attempt of the first 15 s, and each attempt has deadlines of its own.
 func TestKnownIssueContendedVersionedWriteExceedsItsDeadline(t *testing.T) {
 	virtualtime.Test(t, func(t *testing.T) {
 		const key = "b/tile"
 		p, cluster := newSmallProxy(t, t.TempDir())
 		otherProxy := newSecondProxy(cluster)
 		requireVersion(t, p, key, nil)
-		delayAllReplies(cluster, 20)
-		client := &distantClient{waitForRoundTrip: func() { assert.NoError(t, putEmptyVersion(otherProxy, key, nil)) }}
+		delayAllReplies(cluster, 50)
 		startTime := time.Now()
+		client := &distantClient{waitForRoundTrip: func() {
+			if time.Since(startTime) < 3*protocol.DefaultTiming.Deadline {
+				assert.NoError(t, putEmptyVersion(otherProxy, key, nil))
+			}
+		}}
 		err := putEmptyVersion(p, key, client)
 		duration := time.Since(startTime)
 		client.probes.Wait()
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, duration, 2*protocol.DefaultTiming.Deadline) })
-		require.ErrorContains(t, err, protocol.ErrContended.Error())
+		require.NoError(t, err)
 	})
 }
 

@@ -29,7 +29,7 @@ func TestKnownIssueConditionalOverwritesKeepAFormerHolderListed(t *testing.T) {
 	runMembershipScript(t, func(s *script) {
 		former := s.moveSlots(only(0))[0]
 		s.waitForVoters(allSlots)
-		s.overwriteConditionally(2*time.Minute, s.enableRepair)
+		s.overwriteConditionally(time.Minute, s.enableRepair)
 		require.Zero(s.t, s.assignment.Joining)
 		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.False(t, s.assignment.IsListed(former.node)) })
 		s.waitUntil("the former holder leaves the map", func() bool { return !s.assignment.IsListed(former.node) })
