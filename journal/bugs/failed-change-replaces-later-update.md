@@ -29,7 +29,7 @@ A failed conditional write has a proposal instead of a reservation, and had the 
 
 - The update comes within 1 s of the start of the change. `TestKnownIssueFailedChangeReplacesAnUpdateWithinASecond` shows it.
 - A read that reaches the hidden marker has begun its write-back before the watermark.
-- Fewer than five servers vote when the marker returns.
+- Fewer than five servers without the marker vote when it returns. A [restart of four servers](restart-spreads-a-settled-change.md) used to suffice.
 
 **Cost.** An update without such a change sends the same messages as before. The first update after one takes up to six more rounds, and waits until its 5 s have passed. An update also waits for a PUT that has been reserved for over 1 s.
 If an update passes the claim of an interrupted completion, the retry of that takes 10 s. It gets 503 until all 14 servers are up and repair has removed the markers, which took 20 s for each in the simulator.

@@ -159,7 +159,14 @@ func (e *Evidence) HasUnprovenQuorum() bool {
 	return false
 }
 
-// MustNotSpread reports whether the votes prove that version is not committed, and a conditional change has passed it. Its marker
+// MayBeSettled reports whether further votes can make MustNotSpread true for version. Slots that do not vote yet count for a
+// write-back, which could otherwise begin before those votes.
+func (e *Evidence) MayBeSettled(version protocol.Version) bool {
+	return version.IsBelowWriteWatermark(e.writeWatermark) && !e.IsCommitted(&protocol.StateID{Version: version}) &&
+		!mutation.IsDisabled("a read collects its votes before it spreads a settled version")
+}
+
+// MustNotSpread reports whether the votes prove that version is not committed, and a conditional change or an update has passed it. Its marker
 // is then from a disk that was absent during the settlement. watermark is a result of findOldestCurrent.
 func (e *Evidence) MustNotSpread(version protocol.Version, watermark *protocol.State) bool {
 	if watermark == nil || version.Compare(watermark.ID.Version) <= 0 {

@@ -52,7 +52,7 @@ func (r *Read) decideResult(targets []target, result *protocol.State) (_ []targe
 			*result = t.state
 			return targets, true
 		}
-		if t.isCommitted || !r.MustNotSpread(version, watermarks[0]) {
+		if t.isCommitted || !r.MustNotSpread(version, watermarks[0]) && (isExhausted || !r.MayBeSettled(version)) {
 			targets = append(targets, t)
 		}
 	}

@@ -40,6 +40,25 @@ func TestFailedChangeReplacesNoLaterUpdate(t *testing.T) {
 	}
 }
 
+// Four restarted servers complete the ten replies that a write-back needs before the voters that prove the change uncommitted.
+//
+//mutation:requires a read collects its votes before it spreads a settled version
+func TestRestartOfFourServersSpreadsNoSettledChange(t *testing.T) {
+	for _, lag := range []time.Duration{0, 20 * time.Millisecond} {
+		runHiddenChangeScript(t, func(s *script, _ *clientRequest) {
+			s.wait(time.Minute)
+			update := s.change(1, requestUpdateTags)
+			s.restart(span(0, 3))
+			s.waitForVoters(allSlots)
+			s.setLag(span(4, 9), lag)
+			s.restart(span(10, 13))
+			s.requireVersion(s.v1, update)
+			s.requireConvergence()
+			s.requireVersion(s.v1, update)
+		})
+	}
+}
+
 func TestUpdateFollowsAFailedChangeThatHasAReachableMarker(t *testing.T) {
 	runScript(t, func(s *script) {
 		failed := s.interrupt(requestPut, allSlots, only(13))
@@ -109,6 +128,23 @@ func TestKnownIssueFailedChangeReplacesAnUpdateWithinASecond(t *testing.T) {
 	runHiddenChangeScript(t, func(s *script, _ *clientRequest) {
 		s.change(1, requestUpdateTags)
 		s.restart(span(0, 3))
+		s.requireConvergence()
+		head := s.begin(1, requestHead)
+		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, s.v1.id, head.observedData) })
+	})
+}
+
+// Eight servers vote, but only four of them lack the marker.
+func TestKnownIssueSixRestartsSpreadASettledChange(t *testing.T) {
+	runHiddenChangeScript(t, func(s *script, _ *clientRequest) {
+		s.wait(time.Minute)
+		s.change(1, requestUpdateTags)
+		s.restart(span(0, 3))
+		s.waitForVoters(allSlots)
+		s.stop(span(10, 13))
+		s.restart(span(8, 9))
+		s.begin(1, requestHead)
+		s.restart(span(10, 13))
 		s.requireConvergence()
 		head := s.begin(1, requestHead)
 		knownissue.ExpectFailure(s.t, func(t assert.TestingT) { assert.Equal(t, s.v1.id, head.observedData) })
