@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"errors"
 	"testing"
 	"time"
 
@@ -36,6 +38,42 @@ func (s script) crashUpdate(v *version) {
 		require.NoError(s.t, err)
 		r.recordEnd()
 	})
+}
+
+// guardedKeys meets a guard after the confirmation of its first update, and starts that over after interrupt.
+type guardedKeys struct {
+	Keys
+	interrupt func()
+}
+
+func (k *guardedKeys) UpdateTags(key, tags string, bound protocol.MetadataTimestamp, check, confirm func(*protocol.State) error) (*protocol.State, error) {
+	if k.interrupt != nil {
+		_, err := k.Keys.UpdateTags(key, tags, bound, check, func(state *protocol.State) error { return cmp.Or[error](confirm(state), protocol.ErrGuarded) })
+		if !errors.Is(err, protocol.ErrGuarded) {
+			return nil, err
+		}
+		k.interrupt()
+		k.interrupt = nil
+	}
+	return k.Keys.UpdateTags(key, tags, bound, check, confirm)
+}
+
+//mutation:requires an update that has changed an entry changes no other version
+//mutation:requires an update that has changed an entry reports no absence
+func TestUpdateThatStartsOverAfterItsEntryIsRefused(t *testing.T) {
+	for _, markerRate := range []float64{0, 1} {
+		s := newScript(t, 1)
+		s.runRequest(func(r *request) { require.NoError(t, (&replacer{History: r.history}).prepareHead()) })
+		s.markerRate = markerRate
+		s.runRequest(func(r *request) {
+			r.history.Keys = &guardedKeys{r.simulatedKeys, func() { s.runRequest((*request).putVersion) }}
+			_, err := r.history.UpdateTags(nil, r.beginUpdate())
+			require.ErrorIs(t, err, protocol.ErrGuarded)
+			r.recordEnd()
+		})
+		require.NotEmpty(t, s.findStored(s.versions[0]).Values[protocol.RegisterTags])
+		require.Empty(t, s.findStored(s.versions[1]).Values[protocol.RegisterTags])
+	}
 }
 
 // The client leaves at each step of its update of the head. It then replaces the version, and updates that by its ID.
