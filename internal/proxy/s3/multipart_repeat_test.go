@@ -122,6 +122,19 @@ func TestRepeatedCompletionSucceedsAfterAnOverwrite(t *testing.T) {
 	}
 }
 
+func TestRepeatedCompletionNamesItsVersionBelowACopy(t *testing.T) {
+	t.Parallel()
+	store := newProxy(storagetest.StartCluster(t, protocol.SlotCount, 2), time.Now)
+	f := newFixture(t, func(config *s3.Config) { config.Store, config.VersioningDelay = store, time.Nanosecond })
+	f.requireStatus(200, f.sendVersioning("Enabled"))
+	complete := f.prepareCompletion([]byte("data"))
+	expectedID := f.requireStatus(200, complete(omitElements)).Header.Get("x-amz-version-id")
+	for _, source := range []string{"tiles/layer", "tiles/layer?versionId=" + expectedID} {
+		f.requireStatus(200, f.sendSigned("PUT", "/tiles/layer", "", "x-amz-copy-source: "+source, "x-amz-metadata-directive: REPLACE"))
+		require.Equal(t, expectedID, f.requireStatus(200, complete(omitElements)).Header.Get("x-amz-version-id"))
+	}
+}
+
 func TestRepeatedCompletionThatIsShedTwiceGetsSlowDown(t *testing.T) {
 	f := newFixture(t)
 	complete := f.prepareCompletion([]byte("data"))

@@ -75,6 +75,12 @@ func (u Upload) Complete(store object.Store, completion Completion) (metadata.At
 		} else if err := u.checkUnstoredChecksums(store, &completion, published, &attributes); err != nil {
 			return attributes, err
 		}
+		// The current version may be a copy of the one that the completion has written.
+		originalID, err := u.findReplacedID(store, completion.Versioning, digest)
+		if err != nil {
+			return attributes, err
+		}
+		attributes.Envelope.HistoryID = cmp.Or(originalID, attributes.Envelope.HistoryID)
 	}
 	if errors.Is(err, object.ErrUnavailable) {
 		// A current version whose write was refused may lack fragments, which only a Compose lands again.
