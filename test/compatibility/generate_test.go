@@ -56,6 +56,7 @@ func TestGenerateArchive(t *testing.T) {
 	g.writeVersions("checkpointed/")
 	g.deleteWithStamp(cluster, "checkpointed/stamped")
 	g.createFullBucket(cluster)
+	g.removePolicy()
 	// The moves to a new server leave votes on the holders, and further epochs in the map.
 	cluster.RunCommand("dev", "add-node")
 	cluster.Reload()

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -89,32 +90,43 @@ func extractVersion4Archive(t *testing.T) (directory string) {
 	return directory
 }
 
-func TestVersion4ArchiveHasItsElements(t *testing.T) {
-	disk, err := engine.Open(engine.Options{Directory: filepath.Join(extractVersion4Archive(t), "storage-0", "store")})
+func visitStoredKeys(t *testing.T, storeDirectory string, expectedFormat format.Version, visit func(*engine.Item)) {
+	disk, err := engine.Open(engine.Options{Directory: storeDirectory})
 	require.NoError(t, err)
 	defer disk.Close()
-	require.Equal(t, format.Version4, disk.GetFormat())
+	require.Equal(t, expectedFormat, disk.GetFormat())
 	iterator, err := disk.NewKeyIterator("")
 	require.NoError(t, err)
-	found := map[string]bool{}
 	for item, isFound := iterator.Next(); isFound; item, isFound = iterator.Next() {
+		visit(&item)
+	}
+	require.NoError(t, iterator.Close())
+}
+
+// recordElements adds the elements that key has to found, with the part of the store that holds them.
+func recordElements(found map[string]bool, key string, elements map[string]bool) {
+	for element, isPresent := range elements {
+		if isPresent && strings.Contains(key, "checkpointed/") {
+			found[element+" behind a checkpoint"] = true
+		} else if isPresent && strings.Contains(key, "log/") {
+			found[element+" in the log tail"] = true
+		}
+	}
+}
+
+func TestVersion4ArchiveHasItsElements(t *testing.T) {
+	found := map[string]bool{}
+	visitStoredKeys(t, filepath.Join(extractVersion4Archive(t), "storage-0", "store"), format.Version4, func(item *engine.Item) {
 		id, consensus := &item.State.State.ID, item.State.Consensus
 		_, dateWriter := id.Metadata[protocol.RegisterDate].Parts()
-		for element, isPresent := range map[string]bool{
+		recordElements(found, item.Key, map[string]bool{
 			"stored time":     id.Metadata[protocol.RegisterStoredTime] != protocol.MetadataTimestamp{},
 			"lineage":         dateWriter>>63 != 0,
 			"write watermark": consensus != nil && !consensus.WriteWatermark.IsZero(),
 			"entry":           object.IsEntryKey(item.Key) && !item.State.State.IsHidden(),
 			"deletion record": item.State.State.GetEnvelope().IsDeletionRecord,
-		} {
-			if isPresent && strings.Contains(item.Key, "checkpointed/") {
-				found[element+" behind a checkpoint"] = true
-			} else if isPresent && strings.Contains(item.Key, "log/") {
-				found[element+" in the log tail"] = true
-			}
-		}
-	}
-	require.NoError(t, iterator.Close())
+		})
+	})
 	require.Len(t, found, 10, "%v", found)
 }
 
@@ -135,16 +147,20 @@ func TestVersion4ArchiveHasRecordsInBothTiers(t *testing.T) {
 }
 
 func TestReleaseRefusesVersion4Directories(t *testing.T) {
-	directory := extractVersion4Archive(t)
-	runReleasedServer(t, format.Version3, directory, directory, "format 4 is not supported")
+	requireReleaseRefusesDirectories(t, format.Version3, extractVersion4Archive(t))
+}
+
+// requireReleaseRefusesDirectories takes a cluster of the version after that of the release.
+func requireReleaseRefusesDirectories(t *testing.T, release format.Version, directory string) {
+	runReleasedServer(t, release, directory, directory, fmt.Sprintf("format %d is not supported", release+1))
 
 	// With a map that it can read and the identity of that cluster, the release gets as far as the store.
 	older := t.TempDir()
-	extractArchive(t, releases[format.Version3].archivePath, older)
+	extractArchive(t, releases[release].archivePath, older)
 	const identityPath = "storage-0/store/IDENTITY"
 	require.NoError(t, os.Rename(filepath.Join(older, identityPath), filepath.Join(directory, identityPath)))
 	store := moveStore(t, directory, older)
-	runReleasedServer(t, format.Version3, older, store, "unknown store format")
+	runReleasedServer(t, release, older, store, "unknown store format")
 }
 
 // requireReleaseRefusesMember requires that the release exits on the directory of an upgraded member, and leaves its database unchanged.
