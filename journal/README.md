@@ -153,6 +153,7 @@ An entry describes the code of its time, so its figures and rules may be outdate
 
 ## Measurements
 
+- [What the fixes of format 5 cost](cost-of-fixes.md): the main job and versioned buckets against 2edddcdd.
 - [The baseline](baseline.md): the first complete version, with which later ones are compared.
 - [Defaults of the dev cluster, and open questions](measurements.md): how the cores of one machine are divided.
 - [Runs on one machine](runs-one-machine.md): where the time goes on 32 cores, the distance to the roofline, and earlier runs.
