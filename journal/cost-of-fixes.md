@@ -8,7 +8,12 @@
 TILE_KEYS=300000 BENCH_FLAGS='--warmup 8s --duration 15s' scripts/run-benchmarks out atlas@1024c
 ```
 
-MAIN
+| Commit | Operations/s | CPU-µs per operation | GET p99, ms |
+|---|---|---|---|
+| 2edddcdd | 95,900, 117,900, 102,500, 105,600 | 198, 174, 178, 181 | 12.2, 10.4, 9.2, 9.3 |
+| 60ac638e, with most fixes | 115,600, 101,000, 108,800, 119,200 | 173, 182, 173, 172 | 11.1, 9.2, 9.3, 9.5 |
+
+The medians differ by less than the spread of the runs.
 
 ## Versioned buckets
 

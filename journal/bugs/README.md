@@ -47,6 +47,7 @@ Older files use [older terms](../README.md).
 - [A slow read returned a fenced change](slow-read-returns-a-fenced-change.md)
 - [An unreadable PUT made repair commit a fenced change](unreadable-put-commits-fenced-change.md)
 - [A change that failed before version 3 replaced a conditional write of version 4](unreserved-change-replaces-conditional-write.md)
+- [A failed DELETE removes an object that was re-tagged or completed again afterwards](failed-change-replaces-later-update.md)
 
 ## Multipart uploads
 
@@ -68,6 +69,9 @@ Older files use [older terms](../README.md).
 - [A restart fails a slow conditional completion](restart-fails-conditional-completion.md)
 - [A retried completion had the age of its first attempt](retried-completion-expires-early.md)
 - [A failed retry of a Complete undid a later self-copy](retried-completion-undoes-self-copy.md)
+- [A copy or a completion succeeds without its version ID](early-status-omits-version-id.md)
+- [A repeated completion returns the version ID of a later copy](repeated-completion-names-a-copy.md)
+- [A repeated completion destroys a later PUT, or gets a wrong status](repeated-completions-after-overwrites.md)
 
 ## Dates, self-copies and expiry
 
@@ -88,6 +92,28 @@ Older files use [older terms](../README.md).
 - [A self-copy that named only a storage class got 400](self-copy-with-storage-class-refused.md)
 - [Tags that had lost a race with expiry were readable](tags-are-read-before-their-expiry.md)
 - [Two reads see a tag update and a header update in opposite orders](updates-in-opposite-orders.md)
+- [Expiry trusted its scan](expiry-trusts-its-scan.md)
+- [A self-copy does not advance Last-Modified after an interrupted PUT](self-copy-keeps-its-date-beside-expired-fragments.md)
+
+## Versioning
+
+- [An abandoned deletion of the current version blocked every write of its key](abandoned-version-deletion-blocks-writes.md)
+- [Read errors and wrong clocks made a write drop or misdate a version](discard-and-interval-trust-wrong-evidence.md)
+- [The discard header destroyed the versions of concurrent writes](discard-destroys-readable-versions.md)
+- [A tag update of a replaced version sorts below a failed one](displaced-tag-reservation.md)
+- [A version that a history interval had dropped stayed with old tags](dropped-version-keeps-old-tags.md)
+- [A failed tag update outranked a later one at the other key of its version](failed-tags-cross-head-and-entry.md)
+- [A history interval dropped the null version of a suspension](interval-drops-a-null-version.md)
+- [A history interval did not help the distant writers of a hot key](interval-refuses-distant-writers.md)
+- [A read by version ID took more than 28 backend requests](read-by-id-exceeds-its-budget.md)
+- [A restart of four servers commits a failed DELETE that an update has settled](restart-spreads-a-settled-change.md)
+- [A suspension under load left several null versions of a key](suspension-leaves-null-versions.md)
+- [One tag update changes two versions](tag-update-changes-two-versions.md)
+- [The tags of a version went back when it was overwritten](tags-go-back-at-an-overwrite.md)
+- [MinIO's clients found no versions, or no tags of versions](version-listing-misleads-minio-clients.md)
+- [A self-copy in a versioned bucket removes a concurrent tag update](versioned-self-copy-drops-tags.md)
+- [A self-copy in a versioned bucket changes the ETag, and can name the wrong source](versioned-self-copy-rewrites-its-object.md)
+- [Three clocks dated a version, so tools undid and restored the wrong one](versions-have-wrong-dates.md)
 
 ## Clients that have left
 
@@ -151,6 +177,7 @@ Older files use [older terms](../README.md).
 - [Concurrent uploads failed on a saturated link](uploads-fail-on-a-saturated-link.md)
 - [An upload below 2.9 kB/s got 503](very-slow-upload-is-refused.md)
 - [Waiting pieces delayed the acknowledgements of admitted ones](waiting-pieces-delay-acknowledgements.md)
+- [Clients held memory outside the budgets, and anonymous ones used up that of heads](bodies-outside-the-budgets.md)
 
 ## Disks and the storage engine
 
@@ -180,6 +207,8 @@ Older files use [older terms](../README.md).
 - [An older copy of the index freed live segments below format 3](old-index-frees-segments.md)
 - [A truncated manifest freed live segments](truncated-manifest-frees-segments.md)
 - [A read error in an unlisted index table prevented every start](unreadable-unlisted-table-blocks-start.md)
+- [A failed hard disk made the mover spin, and used up the segment counter](failed-hard-disk-spins-the-mover.md)
+- [Fragments that lacked a piece counted as intact](truncated-fragments-pass-verification.md)
 
 ## Membership and moves
 
@@ -192,6 +221,9 @@ Older files use [older terms](../README.md).
 - [A throttled copy blocked the join of the same server](throttled-copy-blocks-a-join.md)
 - [An unpublished vote later gave a slot to a destroyed server](unpublished-vote-assigns-a-removed-server.md)
 - [A dead server that returned wiped took slot 0 from healthy holders](wiped-server-takes-slot-0.md)
+- [Operator commands exited with 0 after they had ignored a part of their work](commands-succeed-after-skipping.md)
+- [`node apply` stopped removed servers whose fragments were needed](inventory-stops-removed-servers.md)
+- [`status` missed two network faults](status-misses-network-faults.md)
 
 ## Accepted losses and unreadable objects
 
@@ -210,6 +242,9 @@ Older files use [older terms](../README.md).
 - [The runbook stopped disks that repair still needed](runbook-stops-readable-disks.md)
 - [`list-unreadable` read objects with the map of its start](scan-keeps-its-first-map.md)
 - [`list-unreadable` and `accept-loss` took three timeouts for a loss](timeouts-count-as-a-loss.md)
+- [An accepted loss outvoted the writes whose confirms were not stored](accepted-loss-outvotes-unconfirmed-writes.md)
+- [The procedure for losses could delete an object that a client had written again](loss-procedure-deletes-overwrites.md)
+- [The procedure for lost disks destroyed versions that had survived](loss-procedure-destroys-survivors.md)
 
 ## Buckets, access keys and the catalog
 
@@ -234,6 +269,9 @@ Older files use [older terms](../README.md).
 - [A revoked or expired key finished requests](revoked-key-finishes-requests.md)
 - [A starting proxy refused every key while a partition of the catalog's log was down](starting-proxy-needs-the-log.md)
 - [An unfinished entry of the catalog's log stopped all probes](unfinished-entry-stops-probes.md)
+- [Operator actions were missing from the audit trail](actions-missing-from-the-trail.md)
+- [A key kept its old rights in running requests, and a claim could be overridden](changed-key-finishes-requests.md)
+- [`key import` changed keys that other code took for immutable](import-changes-keys.md)
 
 ## Restores and rehearsals
 
@@ -285,6 +323,8 @@ Older files use [older terms](../README.md).
 - [Replacing all control members disconnected the running processes](replaced-members-disconnect-processes.md)
 - [A third member cannot complete a killed bootstrap](third-member-cannot-complete-a-bootstrap.md)
 - [Three members that were killed in their first start never became ready](three-members-with-empty-wals.md)
+- [Two of three members formed no quorum after an interrupted first start](first-start-withholds-its-votes.md)
+- [A member that could not replay its last writes served them unverified](member-serves-before-its-comparison.md)
 
 ## Upgrades
 
@@ -294,6 +334,9 @@ Older files use [older terms](../README.md).
 - [A server of an old release became active after the upgrade](old-server-returns-after-an-upgrade.md)
 - [At cluster version 1, a probe confirmed a catalog that lacked a revocation](probe-ignores-version-1-revocations.md)
 - [One hung control member raised the version beside old proxies, and failed bucket changes for 80 s](version-rises-beside-old-proxies.md)
+- [A control member of an older release joined an upgraded cluster](older-control-member-joins.md)
+- [A promoted version was unreadable for the previous release](promoted-flag-breaks-format-4.md)
+- [A restore during the upgrade from version 1 dropped the buckets from after the backup](upgrade-backup-lacks-late-buckets.md)
 
 ## CDN and load balancers
 
@@ -307,6 +350,11 @@ Older files use [older terms](../README.md).
 - [Abandoned downloads filled nginx's disk](nginx-downloads-abandoned-layers.md)
 - [nginx served gzip to clients that did not accept it](nginx-inherits-gzip.md)
 - [nginx failed downloads that a proxy on a slow link completes](nginx-times-out-on-a-slow-link.md)
+- [The shipped caches refused reads that a proxy serves](caches-refuse-valid-reads.md)
+- [A reload of the firewall stopped all writers](firewall-reload-stops-the-balancer.md)
+- [Another fetch ended the wait of a purge, and Varnish kept the old tile for an hour](other-fetch-ends-the-wait-of-a-purge.md)
+- [The shipped load balancer let an abandoned change replace a later one](shipped-balancer-undoes-later-writes.md)
+- [The Varnish file served old tiles, refused readable ones, and held whole layers in memory](varnish-repeats-the-mistakes-of-nginx.md)
 
 ## The change feed
 
@@ -317,6 +365,12 @@ Older files use [older terms](../README.md).
 - [A delayed write left an older state in the replica for good](comparison-leaves-no-stamp.md)
 - [A failback missed changes, and exited with 0](failback-misses-changes.md)
 - [`mc` took one key for another, and a misspelled filter selected every key](notification-keys-and-filters.md)
+- [A notification filter in S3's encoding selected nothing](encoded-notification-filter-selects-nothing.md)
+- [`FeedGap` stayed silent in the case that it exists for](gap-alert-misses-a-new-proxy.md)
+- [A restricted key could move the cursor of another consumer](restricted-key-moves-a-cursor.md)
+- [One proxy with a wrong clock ended every consumer that reached it](skewed-proxy-ends-a-consumer.md)
+- [One unavailable partition stopped the events of all keys](unavailable-partition-stops-the-feed.md)
+- [A consumer whose stored cursor had vanished skipped events without an error](vanished-cursor-starts-a-new-consumer.md)
 
 ## `ecstore copy`
 
@@ -337,6 +391,18 @@ Older files use [older terms](../README.md).
 - [`copy` removed Unicode spaces from metadata](copy-trims-unicode-spaces.md)
 - [`copy` took old metadata and old segments from Swift](copy-trusts-stale-swift-replicas.md)
 - [An interrupted backup left copies without their tags](interrupted-copy-drops-long-tags.md)
+- [Three kinds of valid objects were never copied](copy-refuses-valid-objects.md)
+- [A backup run replaced newer tags by the older ones of a source that had lost them](copy-reverts-lost-tags.md)
+- [One failed proxy of a location prevented the copy of a large object](failed-proxy-blocks-large-copy.md)
+
+## Replication and restores of objects
+
+- [A delayed write brought a deleted object back in the replica](delayed-write-revives-replica-key.md)
+- [A failback left the sites different, or the direction wrong](failback-leaves-sites-different.md)
+- [A failover succeeded before the replica was current](failover-trusts-clocks.md)
+- [The replicator deleted the last copies of lost objects](replicator-deletes-last-copies.md)
+- [The documented restore reverted acknowledged writes on both sites](restore-reverts-later-writes.md)
+- [Keys that were restored after a loss no longer replicated](restored-keys-stop-replicating.md)
 
 ## Tests and tools
 
@@ -356,8 +422,6 @@ Older files use [older terms](../README.md).
 - [The audit counted polls of the catalog's log as requests of a read](request-meter-counts-log-reads.md)
 - [A retired fragment failed a test of `accept-loss`](retired-fragment-fails-a-loss-test.md)
 - [The simulator overwrote the record of a running completion](simulator-overwrites-upload-record.md)
-- [A tag update of a replaced version sorts below a failed one](displaced-tag-reservation.md)
-- [A failed tag update outranked a later one at the other key of its version](failed-tags-cross-head-and-entry.md)
-- [A version that a history interval had dropped stayed with old tags](dropped-version-keeps-old-tags.md)
-- [A suspension under load left several null versions of a key](suspension-leaves-null-versions.md)
-- [A history interval dropped the null version of a suspension](interval-drops-a-null-version.md)
+- [A fault button crashed the demo once it had more than 14 servers](fault-button-crashes-the-demo.md)
+- [The test of late replies failed once under load](late-replies-test-failed-once.md)
+- [The audit refused tag updates outside every fault, and reported a delete marker as missing](tag-update-refused-after-a-restart.md)
