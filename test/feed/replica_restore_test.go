@@ -179,14 +179,21 @@ func TestRestoreAndRepairOfLostVersions(t *testing.T) {
 	expected := outgoing.source.readObjects()
 	damaged.RunCommand("repair", "status", "--wait")
 	// The servers are killed before they have stored the confirmation of this write, so its key usually fails HEAD and listings too.
-	// Up to four survivors also have the fragment of a slow server, which leaves five survivors with at most nine.
-	outgoing.source.putObject("overwritten", content+"lost")
+	outgoing.source.putObject("overwritten", content+"last")
 	outgoing.source.loseDisks(9)
 
-	newReplication(outgoing.destination, outgoing.source).requireCopy(`^3 copied`, "--only-lost")
-	require.True(t, maps.Equal(expected, outgoing.source.readObjects()), "an object that has lost only its bytes keeps its tags")
+	// An object is not lost if its write has handed off five fragments of slow servers to the five survivors. The reads show the others.
+	output, err := newReplication(outgoing.destination, outgoing.source).runCopy("--only-lost")
+	require.NoError(t, err, output)
+	require.Regexp(t, `^[1-3] copied`, output)
+	restored := outgoing.source.readObjects()
+	if strings.Contains(restored["overwritten"], content+"last") {
+		require.Contains(t, output, "different but not lost")
+		expected["overwritten"] = restored["overwritten"]
+	}
+	require.True(t, maps.Equal(expected, restored), "an object that has lost only its bytes keeps its tags")
 	incoming.source.putObject("overwritten", "second")
-	incoming.requireCopy(`^3 copied`)
+	incoming.requireCopy(`^[1-3] copied`)
 	outgoing.requireCopy(`0 failed`)
 	for _, r := range []*replication{outgoing, incoming} {
 		require.True(t, maps.Equal(r.source.readObjects(), r.destination.readObjects()), r.source.bucket)
