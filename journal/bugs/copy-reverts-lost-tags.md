@@ -15,6 +15,6 @@
 
 **Fix.** Later tags without that mark fail the key, and `--only-lost` restores them. `--overwrite` replaces them, which an update from before this fix needs.
 
-**Cost.** Two hashes for each tag update. Two concurrent updates of a key with the same nanosecond now differ in 44 random bits instead of 64. One lost update in a million has the mark by chance, and is still reverted.
+**Cost.** Two hashes for each tag update. Two concurrent updates of a key with the same nanosecond now differ in 44 random bits instead of 64. One lost update in a million has the mark by chance, and is still reverted (`TestKnownIssueMergedTagsLookLocalAfterAChecksumCollision`).
 
 **Tests.** `TestReplication/lost-tags`, `TestTagsReplaceLaterOnesOfAClientOfTheReplica`, `TestGuides/modified`.

@@ -21,7 +21,7 @@ deletion that the guide prescribed instead destroyed the replica's last copy.
 **Wrong guess.** Lost objects were expected to answer HEAD. The first test lost five disks directly after a write, whose key then refused HEAD and every listing, so the run failed before its first key.
 It now lists only the source, and replaces such a key in a versioned bucket too.
 
-**What remains.** A condition cannot tell a tombstone from no record, and none applies to an unreadable key. The proxy reads the key again after the body, so a client's change of such a key is undone only if it overlaps the commit of the restore. A key that was deleted over an hour ago looks lost, and returns from a backup that has it.
+**What remains.** A condition cannot tell a tombstone from no record, and none applies to an unreadable key. The proxy reads the key again after the body, so a client's change of such a key is undone only if it overlaps the commit of the restore. `TestKnownIssueRestoreUndoesAnOverlappingDeletionOfALostKey` and `TestKnownIssueRestoreUndoesAnOverlappingWriteOfAnUnreadableKey` show both cases. A key that was deleted over an hour ago looks lost, and returns from a backup that has it.
 
 **Cost.** Two more reads for each restored key, and a verification for a lost object. A run starts with up to three reads of cursors.
 
