@@ -99,6 +99,17 @@ func testRestoreFromABackup(r *replication) {
 	}
 }
 
+// The relay answers as a proxy of cluster version 4, which reports no ages.
+func testRestoreWithoutAgesKeepsAStateWithALowerStamp(r *replication) {
+	r.source.putObject("tile", "written after the loss")
+	r.replicateLostWrite("tile", "written before the loss")
+	expected := r.source.readObjects()
+	restore := newReplication(r.destination, r.source)
+	restore.sourceLocation = r.destination.startRelay(func(response *http.Response) { response.Header.Del(stamp.AgeHeader) })
+	restore.requireCopyFailure(`"tile".*upgrade the proxies`, "--only-lost")
+	require.Equal(r.source.t, expected, r.source.readObjects())
+}
+
 func testCopyKeepsTagsThatTheSourceHasLost(r *replication) {
 	t := r.source.t
 	r.source.putObject("tile", "first")

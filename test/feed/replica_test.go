@@ -36,6 +36,7 @@ func TestReplication(t *testing.T) {
 		"restore-replica":      testRestoreFromTheReplica, "restore-backup": testRestoreFromABackup, "no-record": testOnlyARemovalEventDeletesAKeyWithoutARecord,
 		"later-comparison": testDeletionFlagEndsWithLostEvents, "lost-tags": testCopyKeepsTagsThatTheSourceHasLost, "failback-expiry": testFailbackStopsExpiryFirst,
 		"outdated-rules": testPromotionEnablesNoOutdatedRule, "earlier-release": testCheckpointThatAwaitsARepetitionComparesAllKeys,
+		"restore-without-ages": testRestoreWithoutAgesKeepsAStateWithALowerStamp,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,9 @@ const ageTolerance = 3 * time.Second
 var errDestinationIsNewer = errors.New("the source has a copy of an older state of this key; " +
 	"pass --only-lost to restore only the objects that the destination has lost, or --overwrite to undo its later changes")
 
+var errUnknownAge = errors.New("the original's cluster has lost a change of this key, and a proxy of an earlier release cannot tell whether " +
+	"the key was written after that; upgrade the proxies of both clusters")
+
 func (j *Job) protectsClients() bool { return !j.Overwrites && !j.Destination.IsReplica }
 
 // hasLostTags reports whether copied has received later tags for the content of state than state has.
@@ -86,16 +89,17 @@ func (u *keyUpdate) isRolledBack(ctx context.Context, origin *Bucket, state desc
 		return false, err
 	}
 	stateAge, err := origin.readAge(ctx, u.key, state)
-	return copyAge == nil || stateAge == nil || *stateAge+ageTolerance >= *copyAge, err
+	return stateAge+ageTolerance >= copyAge, err
 }
 
-// readAge returns nil if the proxy is of a release that does not report ages.
-func (b *Bucket) readAge(ctx context.Context, key string, expected description) (*time.Duration, error) {
+func (b *Bucket) readAge(ctx context.Context, key string, expected description) (time.Duration, error) {
 	current, _, err := b.readStamped(ctx, http.MethodHead, key, stamp.ReadAge)
 	if err != nil && !errors.Is(err, errNotFound) {
-		return nil, fmt.Errorf("read the age of the key: %w", err)
+		return 0, fmt.Errorf("read the age of the key: %w", err)
 	} else if !current.stamp.HasSameContent(expected.stamp) {
-		return nil, errChanged
+		return 0, errChanged
+	} else if current.age == nil {
+		return 0, errUnknownAge
 	}
-	return current.age, nil
+	return *current.age, nil
 }
