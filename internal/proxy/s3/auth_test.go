@@ -36,6 +36,8 @@ func TestSignatureCoversRequest(t *testing.T) {
 	extended.Header.Set("x-amz-tagging", "a=1")
 	f.requireError(403, "AccessDenied", f.sendRequest(extended))
 	f.requireError(403, "RequestTimeTooSkewed", f.sendRequest(newSigned(time.Now().Add(-time.Hour))))
+	skewedHead := signRequest(t, f.newRequest("HEAD", "/tiles", ""), time.Now().Add(-time.Hour))
+	require.Equal(t, "RequestTimeTooSkewed", f.requireStatus(403, f.sendRequest(skewedHead)).Header.Get("X-Ecstore-Error-Code"))
 	f.requireError(403, "AccessDenied", f.sendRequest(f.newRequest("PUT", "/tiles/a", "data")))
 	f.requireError(403, "AccessDenied", f.sendRequest(f.newRequest("GET", "/", "")))
 	f.requireError(400, "InvalidRequest", f.sendRequest(f.newRequest("GET", "/tiles/a?AWSAccessKeyId=admin&Signature=x", "")))

@@ -131,6 +131,9 @@ func (s *Server) sendError(r *request, err error) {
 			document.Region = s.config.Region
 			r.AddHeader("x-amz-bucket-region", s.config.Region)
 		}
+		if r.Method == http.MethodHead && failure.Code == s3err.RequestTimeTooSkewed {
+			r.AddHeader(s3err.CodeHeader, failure.Code.Name)
+		}
 		err = errors.Join(err, r.sendXML(failure.Code.Status, xml.Name{Local: "Error"}, document))
 	}
 	s.recordError(r, err)

@@ -95,3 +95,7 @@ var (
 	PackedPolicyTooLarge       = Code{"PackedPolicyTooLarge", 400}
 	ValidationError            = Code{"ValidationError", 400}
 )
+
+// CodeHeader has the code of a response to HEAD that is refused with RequestTimeTooSkewed. Such a response has no error document,
+// and its status also stands for a refused access key.
+const CodeHeader = "X-Ecstore-Error-Code"

@@ -2,8 +2,10 @@ package bucketcopy
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +14,11 @@ import (
 	"github.com/aws/smithy-go/auth"
 	smithyendpoints "github.com/aws/smithy-go/endpoints"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"ecstore/internal/s3api/s3err"
 )
+
+const skewedTimeDocument = "<Error><Code>RequestTimeTooSkewed</Code><Message>the clocks of this machine and of the proxy differ by more than 15 minutes</Message></Error>"
 
 // endpointPause precedes each probe of an endpoint from which a request has got no response. It is also the timeout of the probe.
 const endpointPause = 5 * time.Second
@@ -80,6 +86,11 @@ func (s *endpointSet) Do(request *http.Request) (*http.Response, error) {
 				failed.probeTime.Store(time.Now().Add(endpointPause).UnixNano())
 			}
 		}
+	}
+	if err == nil && request.Method == http.MethodHead && response.Header.Get(s3err.CodeHeader) == s3err.RequestTimeTooSkewed.Name {
+		// Both parsers of errors read the code from a document.
+		response.Body.Close()
+		response.Body = io.NopCloser(strings.NewReader(skewedTimeDocument))
 	}
 	return response, err
 }

@@ -115,5 +115,5 @@ func IsAccessError(err error) bool {
 
 // IsTransient reports whether a request that has failed with err can succeed when it is repeated.
 func IsTransient(err error) bool {
-	return !isPermanent(err) || getStatusCode(err) == http.StatusInsufficientStorage || getErrorCode(err) == s3err.RequestTimeTooSkewed.Name
+	return !isPermanent(err) || getStatusCode(err) == http.StatusInsufficientStorage
 }

@@ -108,6 +108,8 @@ func isPermanent(err error) bool {
 	switch getErrorCode(err) {
 	case "RequestTimeout", "IncompleteBody", "BadDigest":
 		return false
+	case s3err.RequestTimeTooSkewed.Name: // The wrong clock may be that of one proxy.
+		return false
 	case "InsufficientStorage": // A long completion reports it after the status 200.
 		return true
 	}

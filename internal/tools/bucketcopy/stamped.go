@@ -42,7 +42,7 @@ func (b *Bucket) ReadIdentity(ctx context.Context) (string, error) {
 	switch {
 	case err == nil:
 		return getResponseHeader(output.ResultMetadata).Get(stamp.BucketHeader), nil
-	case getStatusCode(err) == http.StatusForbidden:
+	case getStatusCode(err) == http.StatusForbidden && isPermanent(err):
 		return "", fmt.Errorf("access key %s is unknown, revoked, expired or limited to other buckets, or its secret is wrong: %w", b.credentials.AccessKeyID, err)
 	case getStatusCode(err) == http.StatusNotFound:
 		return "", fmt.Errorf("bucket %q does not exist: %w", b.name, err)
