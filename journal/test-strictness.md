@@ -38,3 +38,8 @@ That control mattered: the first version of the setup bypassed the faulty link, 
 
 A HAProxy that followed the guide's rules for [a balancer that ends TCP](../docs/operator/deployment.md#changes-through-a-balancer-that-ends-tcp) showed two errors of the guide, which are corrected.
 It lost 6 of 8 later PUTs while it was paused itself, and `option abortonclose` for all requests refused a read whose client had closed its sending side.
+
+## Slots that return after the health is `ok`
+
+`TestServersThatTimedOutKeepTheLastFragments` once found a joining slot without its fragment, on a machine with a load average of 400. A replaced server had returned, and got its slot back between the test's wait and its inspection.
+The audit now repeats that inspection if the map has changed meanwhile. An object that is incomplete under an unchanged map still fails it. This change has had no second reader.

@@ -10,3 +10,6 @@ The object then had 10 readable fragments, and the command lists only objects wh
 **Fix.** The setup waits until the grace period has expired. The assertions are unchanged.
 
 **Test.** A temporary variant blocked one of the five holders during the PUT, to force the extra fragment. It failed with the same message without the wait, and passed with it.
+
+**Again in `test/versioning`.** `TestLostVersionsAreListedAndCanBeDeleted` failed in the same way, because its last PUT had further fragments when the disks were lost. Its setup now waits for a pass of repair and for the grace period.
+A variant with three slow servers during that PUT failed without this wait, and passed three times with it.

@@ -77,9 +77,16 @@ func (c *cluster) inspectKeys(keys []string) (reports []*inspect.Report) {
 // requireCompleteObjects waits for moves and repair, requires that every object has its 14 home fragments,
 // and reads every key. It returns the number of objects.
 func (c *cluster) requireCompleteObjects() (count int) {
-	c.RunCommand("node", "wait")
-	c.waitUntilHealthy()
-	for _, report := range c.inspectKeys(c.listRequestedKeys()) {
+	// A server that has returned after its replacement can get a slot back later, and that slot then lacks its fragments for a while.
+	var reports []*inspect.Report
+	c.waitUntil("no slot moves during an inspection", func() bool {
+		c.RunCommand("node", "wait")
+		before := c.readControlState()
+		c.waitUntilHealthy()
+		reports = c.inspectKeys(c.listRequestedKeys())
+		return len(before.Moves) == 0 && c.readControlState().Version == before.Version
+	})
+	for _, report := range reports {
 		if marker := report.Slots[0].Marker; marker != nil && marker.Confirmed && !marker.Deleted {
 			count++
 		}

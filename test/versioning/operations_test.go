@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ecstore/internal/control/usage"
+	"ecstore/internal/protocol"
 	"ecstore/internal/s3api/feedapi"
 	"ecstore/internal/s3api/versionapi"
 	"ecstore/internal/tools/feedclient"
@@ -69,6 +71,9 @@ func TestFeedUsageAndMovesCoverVersions(t *testing.T) {
 
 // loseDisks returns once the loss of the disks of servers is accepted.
 func (h *harness) loseDisks(servers ...string) {
+	// A PUT with a slow server leaves further fragments on the others, which stay readable for a while after repair has retired them.
+	h.RunCommand("repair", "status", "--wait")
+	time.Sleep(protocol.DefaultTiming.GetGracePeriod())
 	h.wipeDisks(servers...)
 	h.WaitUntil("the loss is accepted", func() bool {
 		_, _ = h.TryCommand("repair", "status", "--wait") // It ends with an error once repair is blocked.
@@ -106,7 +111,6 @@ func TestLostVersionsAreListedAndCanBeDeleted(t *testing.T) {
 	// An object above 640 KiB has no whole copy, which could survive.
 	content := strings.Repeat("x", 1<<20)
 	expected := []string{h.putVersion("deleted", content), h.putVersion("deleted", content), h.putVersion("discarded", content)}
-	h.waitForRepair()
 	h.loseDisks(h.servers[:6]...)
 	var lostIDs []string
 	for _, line := range h.listLostVersions() {
@@ -136,7 +140,6 @@ func TestRunbookForLossesKeepsTheSurvivingVersions(t *testing.T) {
 		h.deleteVersion(key, new(h.putVersion(key, "bad render")))
 		h.deleteVersion(fmt.Sprint("marker-", index), nil)
 	}
-	h.waitForRepair()
 	h.loseDisks(h.servers[:5]...)
 	for _, line := range h.listLostVersions() {
 		require.Contains(t, ids, line.Key)
