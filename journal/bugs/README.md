@@ -403,6 +403,8 @@ Older files use [older terms](../README.md).
 - [The replicator deleted the last copies of lost objects](replicator-deletes-last-copies.md)
 - [The documented restore reverted acknowledged writes on both sites](restore-reverts-later-writes.md)
 - [Keys that were restored after a loss no longer replicated](restored-keys-stop-replicating.md)
+- [A restore from a cluster of the previous release reverted acknowledged writes](restore-without-ages-reverts-writes.md)
+- [A skewed time ended the replicator as a refused key does](skewed-time-stops-replicator.md)
 
 ## Tests and tools
 
