@@ -80,7 +80,21 @@ func (s *Server) runComparisons(ctx context.Context) {
 }
 
 // compareWithPeers fails only if the database is damaged. A member that does not answer has no vote. One equal hash verifies the database.
+// etcd stops by itself when its member is removed, and closes the database only after the goroutines of GoAttach have ended.
 func (s *Server) compareWithPeers(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	s.etcd.Server.GoAttach(func() { result <- s.compareHashes(ctx) })
+	select {
+	case err := <-result:
+		return err
+	case <-s.etcd.Server.StoppingNotify():
+		return nil
+	}
+}
+
+func (s *Server) compareHashes(ctx context.Context) error {
 	server := s.etcd.Server
 	var urls []string
 	for _, member := range server.Cluster().Members() {
