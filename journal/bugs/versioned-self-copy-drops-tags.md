@@ -20,4 +20,7 @@
 **Cost.** Updates wait for the ballot of a concurrent self-copy. A self-copy takes 1 s longer if an update of its version was abandoned within the last minute. An update gets 503 if its commit takes over 1 s beside
 a self-copy, or if a further write replaces the copy before the update has seen it. A proxy of an earlier release does not read the inherited time, so its concurrent updates can get 503.
 
+The audit's scenario `HistoryInterval` met such a 503 in one run of the whole suite, for an update that took 2.05 s while four servers were restarting. The audit now permits it during a restore of the same key.
+A wait longer than the reply timeout of 2 s would avoid it, but would leave the copy too little of its deadline of 5 s after an abandoned update. That option was not measured.
+
 **Tests.** `TestVersionedSelfCopyKeepsAConcurrentTagUpdate` covers the three kinds of versioning and both kinds of source. `inherited_tags_test.go` in the simulator has a mutant for each rule, and the seeds now send such PUTs.

@@ -222,6 +222,10 @@ func (c *checker) checkAvailability(r *Request) {
 		c.Refusals[reasonNoProbeLeft] = append(c.Refusals[reasonNoProbeLeft], r)
 		return
 	}
+	if c.mayMeetRestore(r) {
+		c.Refusals[reasonRestoreRace] = append(c.Refusals[reasonRestoreRace], r)
+		return
+	}
 	c.report(RuleAvailability, r, "refusal outside every window")
 }
 
@@ -267,6 +271,21 @@ func (c *checker) mayLackProbes(r *Request) bool {
 		}
 	}
 	return successorCount >= maxProbeCount
+}
+
+// reasonRestoreRace is a known issue: a restore of the current version takes its tags, and a concurrent tag update can miss the copy.
+const reasonRestoreRace = "tag update during a restore"
+
+const guardedMessage = "a concurrent conditional change depends on the replaced metadata"
+
+// mayMeetRestore reports whether r is a tag update that was refused for a guard while a restore of its key was running.
+func (c *checker) mayMeetRestore(r *Request) bool {
+	if r.Kind != KindTag || r.Status != http.StatusServiceUnavailable || !strings.Contains(r.Error, guardedMessage) {
+		return false
+	}
+	return slices.ContainsFunc(c.history.Requests, func(other Request) bool {
+		return other.Kind == KindRestore && other.Key == r.Key && other.Start <= r.End && r.Start <= other.End
+	})
 }
 
 // mayFailWithOneServer reports whether a tolerated fault during r permits its refusal. With isVersioned, every write is conditional.

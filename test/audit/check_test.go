@@ -485,3 +485,17 @@ func TestCheckPermitsAMissingVersionIDOnlyAfterAnOverwriteOfAnEarlierAttempt(t *
 	overwrite.Start, overwrite.End = 1, 2
 	require.False(t, isPermitted(time.Hour, attempt, overwrite))
 }
+
+func TestCheckPermitsAGuardedTagUpdateOnlyDuringARestore(t *testing.T) {
+	isPermitted := func(message string, other Request) bool {
+		other.Status = 503
+		requests := []Request{other, {Kind: KindTag, Key: "k", Start: 2, End: 4, Status: 503, Error: message}}
+		return len(Check(&History{Settings: Settings{IsVersioned: true}, Requests: requests}).Refusals[reasonRestoreRace]) > 0
+	}
+	require.True(t, isPermitted(guardedMessage, Request{Kind: KindRestore, Key: "k", Start: 1, End: 3}))
+	require.False(t, isPermitted("too few servers are available", Request{Kind: KindRestore, Key: "k", Start: 1, End: 3}))
+	require.False(t, isPermitted(guardedMessage, Request{Kind: KindRestore, Key: "k", End: 1}))
+	require.False(t, isPermitted(guardedMessage, Request{Kind: KindRestore, Key: "k", Start: 5, End: 6}))
+	require.False(t, isPermitted(guardedMessage, Request{Kind: KindRestore, Key: "other", Start: 1, End: 3}))
+	require.False(t, isPermitted(guardedMessage, Request{Kind: KindDelete, Key: "k", Start: 1, End: 3}))
+}

@@ -100,6 +100,10 @@ func restartUnderClockSkew(c *cluster) {
 			})
 		}
 	}
+	// On a busy machine, the outages leave so little time between them that the rarest request may not have had an answer.
+	c.waitUntil("a restore is answered", func() bool {
+		return slices.ContainsFunc(c.GetHistory().Requests, func(r Request) bool { return r.Kind == KindRestore && !r.isRefused() })
+	})
 }
 
 // configureBucket requires an empty bucket.
