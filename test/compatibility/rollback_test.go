@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,13 +17,16 @@ import (
 // decodingFailurePattern matches the log lines with which either release reports a message, a file or a value that it cannot decode.
 var decodingFailurePattern = regexp.MustCompile(`(?m)^.*(rejected a message|malformed|decode |unknown field|is unknown|not supported|corrupt|damaged|discarding the checksums).*$`)
 
+// stoppedMemberError is gRPC's error for the empty response of a control member that is stopping. It is no decoding failure.
+const stoppedMemberError = "200 (OK); malformed header: missing HTTP content-type"
+
 // requireNoUnreadableElement relies on the decoders of the release, which refuse everything that they do not know.
 func (u *upgrade) requireNoUnreadableElement() {
 	u.t.Helper()
 	for _, process := range u.Processes {
 		log, err := os.ReadFile(process.GetLogPath())
 		require.NoError(u.t, err)
-		require.Empty(u.t, decodingFailurePattern.FindAllString(string(log), 3), process.ID)
+		require.Empty(u.t, decodingFailurePattern.FindAllString(strings.ReplaceAll(string(log), stoppedMemberError, ""), 3), process.ID)
 		require.NoDirExists(u.t, filepath.Join(process.DataDirectory, "store", "index.damaged"))
 	}
 }
