@@ -154,11 +154,12 @@ func landFragment(store *engine.Store, completion engine.Completion) error {
 	return store.Submit(key, protocol.PartitionID(object.GetPartitionIndex(key, partitionCount)), land, &protocol.Upload{Data: []byte(objectContent)}, completion)
 }
 
-// damageFragment inverts one byte of a data fragment with objectContent.
+// damageFragment inverts one byte of a data fragment with objectContent, in each segment of its server, because compaction may have copied it.
 func damageFragment(t *testing.T, cluster *devclustertest.Cluster, servers []string) {
 	for _, name := range servers {
 		paths, err := filepath.Glob(filepath.Join(cluster.GetProcess(name).DataDirectory, "store", "segments", "*"))
 		require.NoError(t, err)
+		isDamaged := false
 		for _, path := range paths {
 			if offset := bytes.Index(readFile(t, path), []byte(objectContent)); offset >= 0 {
 				file, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -166,8 +167,11 @@ func damageFragment(t *testing.T, cluster *devclustertest.Cluster, servers []str
 				defer file.Close()
 				_, err = file.WriteAt([]byte{^objectContent[0]}, int64(offset))
 				require.NoError(t, err)
-				return
+				isDamaged = true
 			}
+		}
+		if isDamaged {
+			return
 		}
 	}
 	require.FailNow(t, "no segment has a data fragment")
